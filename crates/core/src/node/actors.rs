@@ -132,24 +132,20 @@ impl Node {
                     owner.on_epoch_over(actor, epoch, &mut services.cx);
                 }
             }
-            ActorMessage::HasUnstartedCalls { attempt, actor, lacks_input } => {
-                let now = services.cx.now;
-                let Some(task) = services.placement.on_has_unstarted_calls((from, attempt), actor, now)
-                else {
-                    return;
-                };
-                // The retry might keep a named resource from the input's task, while its own call waited behind this one.
-                let template = self.owners.get(task.owner).and_then(|it| it.pending_template(task.seq));
-                if lacks_input && template.is_some_and(|it| !it.needs.named.is_empty()) {
-                    services.placement.delay_retry((task, attempt), now);
-                }
-                if let Some((parent, _)) = services.leases.parent_of(task) {
-                    report_unstarted_calls(parent, (actor, lacks_input), &mut services.cx);
+            ActorMessage::HasUnstartedCalls { attempt, actor, last } => {
+                let task = services.placement.on_unstarted_call((from, attempt), (actor, last), services.cx.now);
+                if let Some((parent, _)) = task.and_then(|task| services.leases.parent_of(task)) {
+                    report_unstarted_calls(parent, (actor, last), &mut services.cx);
                 }
             }
-            ActorMessage::AskIfHeld { retry, actor, caller } => {
-                if !services.placement.actors_called_before(retry, services.cx.now).contains(&actor) {
+            ActorMessage::AskIfHeld { retry, actor, caller, rank } => {
+                let earlier = services.placement.calls_left_before(retry, services.cx.now);
+                let calls: Vec<_> = earlier.filter(|it| it.0 == actor).map(|(_, call)| call).collect();
+                if calls.is_empty() {
                     services.cx.send(from, Message::Actor(ActorMessage::NotHeld { retry, actor, caller }));
+                }
+                for (call, rank) in calls.into_iter().filter_map(|call| Some((call, rank?))) {
+                    services.cx.send(call.owner.node, Message::Hurry { result: call.first_output(), rank });
                 }
             }
             ActorMessage::NotHeld { retry, actor, caller } => {

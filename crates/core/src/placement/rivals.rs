@@ -42,8 +42,8 @@ pub(super) struct Rivals {
     unanswered: BTreeSet<(NodeId, AttemptId)>,
     /// The attempts whose descendants are confined, current ones too.
     confined: BTreeMap<Key, NodeId>,
-    /// When each was last reported to have a call that has yet to start, at each actor.
-    unstarted_calls: BTreeMap<Key, BTreeMap<ActorId, Time>>,
+    /// The calls that each has left and that have yet to start, with their actors, and when they were last reported.
+    unstarted_calls: BTreeMap<Key, BTreeMap<(ActorId, TaskId), Time>>,
     /// How far this tick's look at those has got.
     cursor: Option<Bound<Key>>,
     /// The tasks to look at again, since they or their rivals have changed.
@@ -409,31 +409,24 @@ impl Placement {
     }
 
     /// Returns the attempt's task, if the attempt is remembered.
-    pub fn on_has_unstarted_calls(
+    pub fn on_unstarted_call(
         &mut self,
         (runner, attempt): (NodeId, AttemptId),
-        actor: ActorId,
+        call: (ActorId, TaskId),
         now: Time,
     ) -> Option<TaskId> {
         let task = *self.rivals.by_runner.get(&(runner, attempt))?;
-        self.rivals.unstarted_calls.entry((task, attempt)).or_default().insert(actor, now);
+        self.rivals.unstarted_calls.entry((task, attempt)).or_default().insert(call, now);
         Some(task)
     }
 
-    /// If the attempt has raised and its retry has yet to start, that goes on waiting.
-    pub fn delay_retry(&mut self, key: Key, now: Time) {
-        if let Some(Rival { state: State::Raised { due }, .. }) = self.rivals.all.get_mut(&key) {
-            *due = now + EARLIER_TRY_AWAITED_FOR;
-        }
-    }
-
-    /// The actors at which a call of an earlier try's has yet to start. A report that has not been repeated lapses.
-    pub fn actors_called_before(&self, retry: AttemptName, now: Time) -> BTreeSet<ActorId> {
+    /// The calls of earlier tries that have yet to start, with their actors. A report that has not been repeated lapses.
+    pub fn calls_left_before(&self, retry: AttemptName, now: Time) -> impl Iterator<Item = (ActorId, TaskId)> {
         let tries =
             self.rivals.unstarted_calls.range((retry.task, AttemptId(0))..(retry.task, retry.attempt));
         let counted = tries.filter(|&(key, _)| self.rivals.all[key].state == State::Counted);
         let reports = counted.flat_map(|(_, reports)| reports);
-        reports.filter(|&(_, &at)| now - at < EARLIER_TRY_AWAITED_FOR).map(|(&actor, _)| actor).collect()
+        reports.filter(move |&(_, &at)| now - at < EARLIER_TRY_AWAITED_FOR).map(|(&call, _)| call)
     }
 
     pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome, now: Time) {

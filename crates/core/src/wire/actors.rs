@@ -1,5 +1,6 @@
 //! What nodes say to each other about actors. An actor has an *owner*, a *host* that runs it, and any number of *callers*.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -91,18 +92,20 @@ pub enum ActorMessage {
         epoch: AttemptId,
     },
 
-    /// From a runner to a submitter, again and again: this attempt has ended, and a call to this actor that it or a descendant
-    /// has made has yet to start.
+    /// From a runner to a submitter, again and again: this attempt has ended, and this call, which is the last that it or a
+    /// descendant has made to the actor, has yet to start.
     HasUnstartedCalls {
         attempt: AttemptId,
         actor: ActorId,
-        lacks_input: bool,
+        last: TaskId,
     },
     /// To the owner of the retry's task: has an earlier try such a call? Answered by `NotHeld`, but only if not.
     AskIfHeld {
         retry: AttemptName,
         actor: ActorId,
         caller: ProcessId,
+        /// What those calls inherit, if a blocked holder of named resources waits for the retry's.
+        rank: Option<Rank>,
     },
     NotHeld {
         retry: AttemptName,
@@ -120,7 +123,7 @@ pub struct Fence {
     /// The earlier attempts that raised, and whose descendants run on. All the others have been given up.
     pub spared: Vec<AttemptId>,
     /// The actors at which their calls had yet to start (`owner/actors/holds.rs`).
-    pub held: Vec<ActorId>,
+    pub held: BTreeSet<ActorId>,
 }
 
 /// The attempts on whose behalf a worker makes a call (`runner/actors/fences.rs`).

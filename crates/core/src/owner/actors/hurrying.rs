@@ -50,6 +50,7 @@ pub(super) fn tick(line: &mut Line, tasks: &Tasks, results: &Results, cx: &mut C
                 Message::Actor(ActorMessage::HurryStart(line.actor, Rank { depth, ..rank })),
             ),
         }
+        line.holds.inheritance = Some(Rank { depth, ..rank });
         let earlier = line.unsent.iter().copied().take(LOOKED_AT).filter(|&call| call < last);
         for &result in earlier.filter_map(unfinished).flat_map(|(_, task)| task.needed()) {
             cx.send(result.owner.node, Message::Hurry { result, rank: Rank { depth, ..rank } });

@@ -106,7 +106,7 @@ pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, placem
     let fences = &mut Arc::make_mut(run.ancestry.get_or_insert_default()).fences;
     fences.retain(|fence| fence.attempt.task != attempt.task);
     fences.drain(..(fences.len() + 1).saturating_sub(Ancestors::MOST));
-    let held = placement.actors_called_before(attempt, now).into_iter().collect();
+    let held = placement.calls_left_before(attempt, now).map(|(actor, _)| actor).collect();
     fences.push(Fence { attempt, spared: placement.counted_attempts(attempt.task), held });
 }
 
@@ -158,17 +158,15 @@ impl Owner {
         }
     }
 
-    /// The actors at which some of these are calls that have yet to start, and whether any of those lacks an input.
-    pub fn unstarted_calls(&mut self, tasks: &[TaskId], cx: &mut Context) -> BTreeMap<ActorId, bool> {
-        let mut actors = BTreeMap::new();
-        for &TaskId { owner, seq } in tasks {
-            if owner == self.state.results.owner && self.is_call_unstarted(seq, cx) {
-                let call = self.state.tasks.get(seq).expect("it is unfinished");
-                let lacks_input = !matches!(call.phase(), Some(Phase::AwaitingActor | Phase::Called(_)));
-                *actors.entry(call.actor()).or_default() |= lacks_input;
+    /// For each actor, the last of these that is a call to it and has yet to start.
+    pub fn unstarted_calls(&mut self, tasks: &[TaskId], cx: &mut Context) -> BTreeMap<ActorId, TaskId> {
+        let mut calls = BTreeMap::new();
+        for &task in tasks {
+            if task.owner == self.state.results.owner && self.is_call_unstarted(task.seq, cx) {
+                calls.insert(self.state.tasks.task(task.seq).actor(), task);
             }
         }
-        actors
+        calls
     }
 
     pub fn lift_hold(&mut self, actor: ActorId, retry: AttemptName) {

@@ -69,7 +69,7 @@ mod tests {
         let (mut fences, child) = (Fences::default(), name(2, 9));
         let third = origin(
             &[name(1, 3)],
-            vec![Fence { attempt: name(1, 3), spared: vec![AttemptId(2)], held: Vec::new() }],
+            vec![Fence { attempt: name(1, 3), spared: vec![AttemptId(2)], held: Default::default() }],
         );
         assert_eq!(fences.admit(&origin(&[name(1, 1), child], Vec::new()), 10), Some(0));
         assert_eq!(fences.admit(&third, 11), Some(11));
