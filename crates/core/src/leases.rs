@@ -14,7 +14,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::signal::SlotId;
 use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
-use crate::{Ancestors, AttemptId, Message, NodeId, TaskId, Terms, Time};
+use crate::{Ancestors, AttemptId, AttemptName, Message, NodeId, TaskId, Terms, Time};
 
 /// It ends before the submitter could suspect this node, even if that is noticed a tick late.
 const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
@@ -35,6 +35,8 @@ const DEEPEST_LEVEL: u32 = 12;
 /// for the lease instead, so there none covers children until it has had some.
 const CHILDLESS_ATTEMPTS: u32 = 64;
 
+const FORGOTTEN_REMEMBERED: usize = 4096;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Leases {
     by_submitter: BTreeMap<NodeId, Lease>,
@@ -47,6 +49,9 @@ pub(crate) struct Leases {
     /// Those that are orphans.
     orphans: BTreeSet<SlotId>,
     parent_of: BTreeMap<TaskId, SlotId>,
+    /// The latest deep parents to have been forgotten here, so that their descendants can leave them out of their ancestors.
+    forgotten: BTreeSet<SlotId>,
+    forgotten_in_order: VecDeque<SlotId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -257,6 +262,22 @@ impl Leases {
         self.parents.remove(&id);
         self.revoked.remove(&id);
         self.orphans.remove(&id);
+    }
+
+    /// The attempt has counted, and none of its ancestors is unfinished.
+    pub fn forget_parent(&mut self, id: SlotId) {
+        if self.parents.get(&id).is_some_and(|parent| parent.line.names().len() > Ancestors::NEAREST) {
+            self.forgotten.insert(id);
+            self.forgotten_in_order.push_back(id);
+        }
+        if self.forgotten_in_order.len() > FORGOTTEN_REMEMBERED {
+            self.forgotten_in_order.pop_front().inspect(|oldest| _ = self.forgotten.remove(oldest));
+        }
+        self.remove_parent(id);
+    }
+
+    pub fn is_forgotten(&self, name: AttemptName) -> bool {
+        self.forgotten.contains(&name.into())
     }
 
     /// The attempt has been given up. Its children are told only once its worker has exited, and then a few at a time.

@@ -4,7 +4,7 @@ use super::Node;
 use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Life, Message, NodeId, Outcome,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Life, Message, NodeId, Outcome,
     OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
@@ -108,6 +108,10 @@ impl Node {
             ActorMessage::MayRetry(attempt, may) => {
                 self.runner.on_leave_to_retry(SlotId { submitter: from, attempt }, may, &mut services.cx)
             }
+            ActorMessage::AskIfWanted(life, attempt) => self.say_if_wanted(from, life, attempt),
+            ActorMessage::IsWanted { life, caller, attempt } => {
+                self.runner.on_call_wanted(life, sender(caller), attempt, services)
+            }
             ActorMessage::Ended(attempt, end) => {
                 let call = services.placement.calls.remove(from, attempt).expect("a call ends once");
                 self.owners.on_call_ended(from, (attempt, call), Some(end), services);
@@ -154,6 +158,25 @@ impl Node {
                 }
             }
             ActorMessage::Name(message) => self.on_name_message(from, *message),
+        }
+    }
+
+    fn say_if_wanted(&mut self, host: NodeId, life: Life, attempt: AttemptId) {
+        let Some(call) = self.services.placement.calls.task_of(host, attempt) else { return };
+        let is_given_up = match self.owners.get(call.owner).and_then(|owner| owner.maker_of_call(call.seq)) {
+            Some(maker) => self.runner.has_been_given_up(maker.into(), &self.services),
+            None => Some(true),
+        };
+        let caller = call.owner.process;
+        match (is_given_up, self.owners.get_mut(call.owner)) {
+            (None, _) => {}
+            (Some(false), _) => {
+                self.services.cx.send(host, Message::Actor(ActorMessage::IsWanted { life, caller, attempt }))
+            }
+            (Some(true), Some(owner)) => owner.give_up(call.seq, &mut self.services),
+            (Some(true), None) => {
+                self.services.cx.send(host, Message::Actor(ActorMessage::Cancel { life, caller, attempt }))
+            }
         }
     }
 

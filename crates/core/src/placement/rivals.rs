@@ -573,6 +573,10 @@ impl Placement {
         counted.map(|(&(_, attempt), _)| attempt).collect()
     }
 
+    pub fn has_counted(&self, AttemptName { task, attempt }: AttemptName) -> bool {
+        self.rivals.all.get(&(task, attempt)).is_some_and(|rival| rival.state == State::Counted)
+    }
+
     /// Whether the attempt or one of its descendants is unfinished, on a node that has had no verdict.
     pub fn is_unfinished(&self, runner: NodeId, attempt: AttemptId) -> bool {
         self.task_of(runner, attempt).is_some() || self.rivals.by_runner.contains_key(&(runner, attempt))

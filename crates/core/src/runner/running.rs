@@ -13,7 +13,7 @@ use super::{Runner, long_runs};
 use crate::context::Context;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    Ancestry, Attempt, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskId, Time,
+    Ancestry, Attempt, CallOrigin, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskId, Time,
 };
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.
@@ -59,9 +59,16 @@ impl Runner {
     ) -> (u32, Option<Arc<Ancestry>>) {
         let Some(worker) = self.pool.get_mut(process) else { return (0, None) };
         let Some(parent) = worker.running() else { return (1, None) };
-        let calls = self.rank_of_calls(process);
+        let (is_actor, calls) = (worker.is_actor, self.rank_of_calls(process));
+        let origin = is_actor.then(|| self.origin_of_calls(parent, cx)).flatten();
         let parent = &self.slots.slot(parent).attempt;
-        (parent.rank.depth.max(calls.depth).saturating_add(1), ancestry_of_child(parent, caller, cx.me.node))
+        let mut ancestry = ancestry_of_child(parent, caller, cx.me.node);
+        // What an actor submits has no parent, but its calls must not run among those of the actor's next epoch.
+        if let Some(CallOrigin { attempts, indirect, fences }) = origin {
+            let ancestry = Arc::make_mut(ancestry.get_or_insert_default());
+            (ancestry.indirect, ancestry.fences) = ([&indirect, attempts.names()].concat(), fences);
+        }
+        (parent.rank.depth.max(calls.depth).saturating_add(1), ancestry)
     }
 
     pub fn running_attempt(&self, process: ProcessId) -> Option<(SlotId, TaskId)> {

@@ -65,6 +65,14 @@ pub enum ActorMessage {
     /// The actor would call the method again, which uses one of the call's retries. Answered by `MayRetry`.
     AskToRetry(AttemptId),
     MayRetry(AttemptId, bool),
+    /// Does the attempt that made this call still count? Answered by `IsWanted` if it has a lease, and by `Cancel` if it has been
+    /// given up.
+    AskIfWanted(Life, AttemptId),
+    IsWanted {
+        life: Life,
+        caller: ProcessId,
+        attempt: AttemptId,
+    },
     Ended(AttemptId, CallEnd),
 
     /// Which of the caller's calls, up to this last one, have been given to the worker? Answered by `HaveStarted`.
@@ -131,6 +139,9 @@ pub struct Fence {
 pub struct CallOrigin {
     /// The worker's own is the last.
     pub attempts: Ancestors,
+    /// The lives of the actors from whose tasks it descends, and their ancestors. It holds no lease from these, and may rightly
+    /// outlive them.
+    pub indirect: Vec<AttemptName>,
     /// Of those that are not their tasks' first.
     pub fences: Vec<Fence>,
 }

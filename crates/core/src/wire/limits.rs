@@ -78,7 +78,6 @@ impl Message {
             Self::Located { need: Need::Value, answer: Answer::Finished, .. } => {
                 Err(Violation("an answer without the value that was asked for"))
             }
-            Self::Orphan(crate::OrphanMessage::AskLease { ancestors, .. }) => ancestors.check_limits(),
             Self::TakeCopy(_, location) => location.check_limits(),
             Self::Irreplaceable(crate::IrreplaceableMessage::HandOver(handover)) => check_size(handover.size),
             Self::Load(Load { others, blocked, fetching, backfill, resident, .. }) => require(
@@ -157,12 +156,6 @@ impl FromHead {
             Self::Policy(accounts) => accounts.check_limits(),
             _ => Ok(()),
         }
-    }
-}
-
-impl crate::Ancestors {
-    fn check_limits(&self) -> Result<(), Violation> {
-        require(self.names().len() <= Self::MOST, "too many ancestors")
     }
 }
 
@@ -259,9 +252,6 @@ impl Attempt {
         require(self.task.seq.first_output().kind() == ResultKind::Output, "a task's number out of range")?;
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
         let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
-        self.ancestors.check_limits()?;
-        let fences = self.ancestry.as_ref().map_or(0, |it| it.fences.len());
-        require(fences <= crate::Ancestors::MOST, "too many fences in an ancestry")?;
         require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;
         self.inputs.iter().try_for_each(|input| match input {
             Input::Inline(_) => Ok(()),

@@ -430,8 +430,10 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
-    /// Its own if it has been sent before, and those of its nearest ancestors that had been.
+    /// Its own if it has been sent before, and those of its ancestors that had been.
     pub fences: Vec<crate::Fence>,
+    /// See [`CallOrigin::indirect`](crate::CallOrigin::indirect).
+    pub indirect: Vec<crate::AttemptName>,
 }
 
 impl Ancestry {

@@ -19,16 +19,26 @@ pub struct AttemptName {
 pub struct Ancestors(Option<Arc<Vec<AttemptName>>>);
 
 impl Ancestors {
-    /// A deeper task knows only the first of its ancestors and the nearest.
-    pub(crate) const MOST: usize = 13;
+    /// A task always knows the first of its ancestors and this many of the nearest, even if they have counted.
+    pub(crate) const NEAREST: usize = 12;
 
     /// Those of the children of an attempt that has these.
     pub(crate) fn followed_by(&self, parent: AttemptName) -> Self {
-        let mut names = [self.names(), &[parent]].concat();
-        if names.len() > Self::MOST {
-            names.remove(1);
-        }
-        Self(Some(Arc::new(names)))
+        Self(Some(Arc::new([self.names(), &[parent]].concat())))
+    }
+
+    /// Leaves out the distant ones that can no longer be given up by themselves, or a chain of tasks that each submit the next
+    /// would take ever more room. One that `is_forgotten` has counted, and so have all before it.
+    pub(crate) fn pruned(
+        self,
+        has_counted: impl Fn(AttemptName) -> bool,
+        is_forgotten: impl Fn(AttemptName) -> bool,
+    ) -> Self {
+        let (older, nearest) = self.names().split_at(self.names().len().saturating_sub(Self::NEAREST));
+        let Some((first, distant @ [_, ..])) = older.split_first() else { return self };
+        let start = distant.iter().rposition(|&name| is_forgotten(name)).map_or(0, |last| last + 1);
+        let open = distant[start..].iter().filter(|&&name| !has_counted(name));
+        Self(Some(Arc::new([first].into_iter().chain(open).chain(nearest).copied().collect())))
     }
 
     pub(crate) fn names(&self) -> &[AttemptName] {

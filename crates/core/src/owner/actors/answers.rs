@@ -18,7 +18,7 @@ use crate::services::Services;
 use crate::signal::{Keeping, Unavailable};
 use crate::timing::DISK_REST;
 use crate::{
-    AttemptId, CallEnd, CallOrigin, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time,
+    Ancestors, AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time,
 };
 
 /// An output whose download has failed. Its host may only have paused, or room may yet be freed.
@@ -111,8 +111,9 @@ fn on_unfinished(state: &mut OwnerState, ended: Ended, mut end: Option<CallEnd>,
     let call = ended.task.seq;
     // An actor ends with an attempt that is given up, unless others share it. So this one has outlived its ancestors.
     if end == Some(CallEnd::Overtaken) && state.actors.is_of_actor {
-        let fences = state.actors.caller.origin.take().map(|it| it.fences.clone()).unwrap_or_default();
-        state.actors.caller.origin = Some(Arc::new(CallOrigin { fences, ..CallOrigin::default() }));
+        let origin = Arc::make_mut(state.actors.caller.origin.get_or_insert_default());
+        let life = origin.attempts.names().last().copied();
+        origin.attempts = life.map(|life| Ancestors::default().followed_by(life)).unwrap_or_default();
         end = Some(CallEnd::HandedBack);
     }
     let line = calls::wake_line_of(state, call);

@@ -65,6 +65,7 @@ pub(super) fn on_found(state: &mut OwnerState, actor: ActorId, status: ActorStat
 
 pub(super) fn on_run_ended(state: &mut OwnerState, call: TaskSeq, phase: Phase, cx: &mut Context) {
     let (caller, line) = (state.results.owner.process, wake_line_of(state, call));
+    line.withdrawn.remove(&call);
     match (phase, line.sent_to) {
         (Phase::Securing { attempt, .. }, _) => _ = line.remove_sent(attempt),
         (Phase::Called(attempt), Some(ActorAddress { host, epoch, .. })) if line.remove_sent(attempt) => {
@@ -113,6 +114,10 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
     let has_inputs = |call| matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
     let Some(place) = line.next_ready(has_inputs) else { return false };
     let call = line.unsent[place];
+    if line.withdrawn.remove(&call) {
+        failing::give_up(state, call, services);
+        return true;
+    }
     if is_dead || state.tasks.phase(call).is_none() {
         line.take_unsent(place);
         fail(state, actor, call, services);

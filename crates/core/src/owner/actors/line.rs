@@ -64,6 +64,8 @@ pub(super) struct Line {
     pub started_before: AttemptId,
     ask_if_started_at: Time,
     pub holds: Holds,
+    /// The sent calls whose attempts have been given up.
+    pub withdrawn: BTreeSet<TaskSeq>,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
@@ -94,6 +96,7 @@ impl Line {
             started_before: AttemptId::default(),
             ask_if_started_at: cx.now,
             holds: Holds::default(),
+            withdrawn: BTreeSet::new(),
             ready: BTreeSet::new(),
             ask_at,
             unavailable_for,

@@ -25,12 +25,11 @@ use super::state::OwnerState;
 use super::tasks::{Phase, Run, ending};
 use super::{Owner, Owners};
 use crate::context::Context;
-use crate::placement::Placement;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorStatus, Ancestors, AttemptId, AttemptName, CallEnd, CallOrigin,
+    ActorAddress, ActorEnd, ActorId, ActorStatus, Ancestors, Ancestry, AttemptId, AttemptName, CallEnd, CallOrigin,
     Fence, Killing, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
@@ -102,10 +101,14 @@ pub(super) fn on_run_ended(
 }
 
 /// The attempt is not its task's first. Its calls, and those of its descendants, say so to each actor.
-pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, placement: &Placement, now: Time) {
-    let fences = &mut Arc::make_mut(run.ancestry.get_or_insert_default()).fences;
+pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, services: &Services) {
+    let (placement, now, ancestors) = (&services.placement, services.cx.now, services.leases.ancestors_of(attempt.task));
+    let Ancestry { fences, indirect, .. } = Arc::make_mut(run.ancestry.get_or_insert_default());
     fences.retain(|fence| fence.attempt.task != attempt.task);
-    fences.drain(..(fences.len() + 1).saturating_sub(Ancestors::MOST));
+    // As with the ancestors themselves, a distant one that has counted is left out.
+    let is_named = |fence: &Fence| ancestors.names().iter().chain(&*indirect).any(|&it| it == fence.attempt);
+    let distant = ..fences.len().saturating_sub(Ancestors::NEAREST);
+    fences.extract_if(distant, |fence| !is_named(fence)).for_each(drop);
     let held = placement.calls_left_before(attempt, now).map(|(actor, _)| actor).collect();
     fences.push(Fence { attempt, spared: placement.counted_attempts(attempt.task), held });
 }
@@ -190,11 +193,20 @@ impl Owner {
         }
     }
 
-    /// The attempt that made the call has been given up. One that has been sent is left to the actor's fences.
+    /// The attempt that made the call has been given up. One that has been sent is left to the actor's fences, and is not sent again.
     pub fn withdraw_call(&mut self, call: TaskSeq, services: &mut Services) {
-        if !matches!(self.state.tasks.phase(call), None | Some(Phase::Called(_) | Phase::Securing { .. })) {
-            self.give_up(call, services);
+        match self.state.tasks.phase(call) {
+            None | Some(Phase::Securing { .. }) => {}
+            Some(Phase::Called(_)) => _ = calls::wake_line_of(&mut self.state, call).withdrawn.insert(call),
+            Some(_) => self.give_up(call, services),
         }
+    }
+
+    /// The attempt that made an unfinished call, unless the call has been withdrawn.
+    pub fn maker_of_call(&self, call: TaskSeq) -> Option<AttemptName> {
+        let task = self.state.tasks.get(call)?;
+        let maker = task.run.as_ref()?.origin.as_ref()?.attempts.names().last().copied();
+        maker.filter(|_| !self.state.actors.lines[&task.actor()].withdrawn.contains(&call))
     }
 
     /// The owner's process is an actor with no handle left.

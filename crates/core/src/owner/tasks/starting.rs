@@ -583,8 +583,7 @@ fn send(
         actors::fence_earlier_attempts(
             run,
             crate::AttemptName { task: name, attempt: id },
-            &services.placement,
-            services.cx.now,
+            services,
         );
     }
     run.phase = Phase::Placed(node, id);
@@ -598,7 +597,8 @@ fn send(
         id,
         task: name,
         terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
-        ancestors: services.leases.ancestors_of(name),
+        ancestors: (services.leases.ancestors_of(name))
+            .pruned(|it| services.placement.has_counted(it), |it| services.leases.is_forgotten(it)),
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),

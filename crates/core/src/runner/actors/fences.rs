@@ -3,43 +3,65 @@
 //! Invariant: **once a later attempt's call has come, it starts after every call that came before it, and any call that comes from
 //! an attempt which was given up is refused.** A try that raised is not given up. Its retry's calls are sent only once its own
 //! have started (`owner/actors/holds.rs`).
+//!
+//! An actor's tasks end with it, but its next epoch does not wait for that, and the children of those that had finished run on.
+//! So a call that descends from an earlier epoch waits for a lease, and then runs only if its caller says that it still counts.
 
 use std::collections::VecDeque;
 
-use crate::{AttemptName, CallOrigin, Fence, Map, TaskId};
+use crate::timing::LEASE_WITH_SLACK;
+use crate::{AttemptName, CallOrigin, Fence, Map, TaskId, Time};
 
 /// An actor may live for months, so it remembers only this many tasks that have been sent out again.
 const REMEMBERED: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fences {
-    /// The latest of each task, with the number of arrival of the first call that brought it.
-    by_task: Map<TaskId, (Fence, u64)>,
+    /// The latest of each task.
+    by_task: Map<TaskId, Raised>,
     oldest_first: VecDeque<TaskId>,
 }
 
+#[derive(Clone, Debug)]
+struct Raised {
+    fence: Fence,
+    /// The number of arrival of the first call that brought it, and when that came.
+    number: u64,
+    at: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Admission {
+    /// Every call with a lower number of arrival must start before this one.
+    pub follows: u64,
+    /// If this is set, the call may start only on its caller's word, which must be asked for no sooner.
+    pub confirm_from: Option<Time>,
+}
+
 impl Fences {
-    /// Returns the number of arrival below which every call must start before this one. `None` if it has come too late.
-    pub fn admit(&mut self, origin: &CallOrigin, number: u64) -> Option<u64> {
-        if origin.attempts.names().iter().any(|name| self.is_given_up(name)) {
+    /// `None` if the call has come too late.
+    pub fn admit(&mut self, origin: &CallOrigin, number: u64, now: Time) -> Option<Admission> {
+        if origin.attempts.names().iter().any(|name| self.given_up_since(name).is_some()) {
             return None;
         }
-        Some(origin.fences.iter().map(|fence| self.raise(fence, number)).max().unwrap_or(0))
+        let confirm_from = origin.indirect.iter().filter_map(|name| self.given_up_since(name)).max();
+        let follows = origin.fences.iter().map(|fence| self.raise(fence, number, now)).max().unwrap_or(0);
+        Some(Admission { follows, confirm_from: confirm_from.map(|at| at + LEASE_WITH_SLACK) })
     }
 
-    fn is_given_up(&self, AttemptName { task, attempt }: &AttemptName) -> bool {
-        let fence = self.by_task.get(task).map(|(fence, _)| fence);
-        fence.is_some_and(|fence| *attempt < fence.attempt.attempt && !fence.spared.contains(attempt))
+    fn given_up_since(&self, AttemptName { task, attempt }: &AttemptName) -> Option<Time> {
+        let Raised { fence, at, .. } = self.by_task.get(task)?;
+        (*attempt < fence.attempt.attempt && !fence.spared.contains(attempt)).then_some(*at)
     }
 
-    fn raise(&mut self, fence: &Fence, number: u64) -> u64 {
+    fn raise(&mut self, fence: &Fence, number: u64, now: Time) -> u64 {
         let AttemptName { task, attempt } = fence.attempt;
         match self.by_task.get(&task) {
-            Some((known, since)) if known.attempt.attempt >= attempt => return *since,
+            Some(known) if known.fence.attempt.attempt >= attempt => return known.number,
             Some(_) => {}
             None => self.oldest_first.push_back(task),
         }
-        self.by_task.insert(task, (fence.clone(), number));
+        self.by_task.insert(task, Raised { fence: fence.clone(), number, at: now });
         if self.oldest_first.len() > REMEMBERED {
             self.oldest_first.pop_front().inspect(|oldest| _ = self.by_task.remove(oldest));
         }
@@ -60,8 +82,13 @@ mod tests {
     fn origin(names: &[AttemptName], fences: Vec<Fence>) -> CallOrigin {
         CallOrigin {
             attempts: names.iter().fold(Ancestors::default(), |line, &name| line.followed_by(name)),
+            indirect: Vec::new(),
             fences,
         }
+    }
+
+    fn follows(fences: &mut Fences, origin: &CallOrigin, number: u64) -> Option<u64> {
+        fences.admit(origin, number, Time::default()).map(|it| it.follows)
     }
 
     #[test]
@@ -71,11 +98,11 @@ mod tests {
             &[name(1, 3)],
             vec![Fence { attempt: name(1, 3), spared: vec![AttemptId(2)], held: Default::default() }],
         );
-        assert_eq!(fences.admit(&origin(&[name(1, 1), child], Vec::new()), 10), Some(0));
-        assert_eq!(fences.admit(&third, 11), Some(11));
-        assert_eq!(fences.admit(&third, 12), Some(11));
-        assert_eq!(fences.admit(&origin(&[name(1, 1), child], Vec::new()), 13), None);
-        assert_eq!(fences.admit(&origin(&[name(1, 2), child], Vec::new()), 14), Some(0));
-        assert_eq!(fences.admit(&origin(&[name(3, 1)], Vec::new()), 15), Some(0));
+        assert_eq!(follows(&mut fences, &origin(&[name(1, 1), child], Vec::new()), 10), Some(0));
+        assert_eq!(follows(&mut fences, &third, 11), Some(11));
+        assert_eq!(follows(&mut fences, &third, 12), Some(11));
+        assert_eq!(follows(&mut fences, &origin(&[name(1, 1), child], Vec::new()), 13), None);
+        assert_eq!(follows(&mut fences, &origin(&[name(1, 2), child], Vec::new()), 14), Some(0));
+        assert_eq!(follows(&mut fences, &origin(&[name(3, 1)], Vec::new()), 15), Some(0));
     }
 }

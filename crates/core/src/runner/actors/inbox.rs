@@ -4,10 +4,11 @@
 //! but one that waits for an input holds up only its own caller, and the calls behind a [fence](super::fences).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::end;
-use super::fences::Fences;
+use super::fences::{Admission, Fences};
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::runner::Producer;
@@ -41,6 +42,8 @@ pub(super) struct Inbox {
     /// The first of each caller's, unless it is known to be fetching.
     firsts: BTreeMap<u64, OwnerId>,
     fetching: BTreeMap<u64, OwnerId>,
+    /// The waiting calls that need their callers' word that they still count, and when to ask for it.
+    unconfirmed: BTreeMap<u64, (SlotId, Time)>,
     /// The callers whose calls are being handed back.
     barred: BTreeSet<OwnerId>,
     fences: Fences,
@@ -136,6 +139,7 @@ impl Inbox {
             waiting,
             firsts,
             fetching,
+            unconfirmed: BTreeMap::new(),
             barred,
             fences: Fences::default(),
             assigned,
@@ -159,10 +163,13 @@ impl Inbox {
             return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
         }
         self.arrivals += 1;
-        let Some(follows) = call.origin.as_ref().map_or(Some(0), |it| self.fences.admit(it, self.arrivals))
+        let admit = |origin: &Arc<_>| self.fences.admit(origin, self.arrivals, services.cx.now);
+        let Some(Admission { follows, confirm_from }) =
+            call.origin.as_ref().map_or(Some(Admission::default()), admit)
         else {
             return end(id_of(&call), CallEnd::Overtaken, &mut services.cx);
         };
+        self.unconfirmed.extend(confirm_from.map(|from| (self.arrivals, (id_of(&call), from))));
         if call.is_generator {
             self.producers.insert(id_of(&call), Producer::for_call());
         }
@@ -182,7 +189,7 @@ impl Inbox {
         }
         if call.missing > 0 {
             self.fetching.insert(number, caller);
-        } else if call.has_asked() && self.waiting.is_empty() && self.may_assign() {
+        } else if call.has_asked() && confirm_from.is_none() && self.waiting.is_empty() && self.may_assign() {
             return self.assign(call, services);
         }
         let queue = self.waiting.entry(caller).or_default();
@@ -227,6 +234,7 @@ impl Inbox {
     pub fn needs_ticks(&self) -> bool {
         !self.crowded_out.is_empty()
             || !self.retrying.is_empty()
+            || !self.unconfirmed.is_empty()
             || self.lends_until.is_some()
             || self.may_wait_behind_generator()
     }
@@ -242,6 +250,13 @@ impl Inbox {
 
     pub fn tick(&mut self, services: &mut Services) {
         self.ask_for_room_again(services);
+        let cx = &mut services.cx;
+        for (call, ask_at) in self.unconfirmed.values_mut() {
+            if *ask_at <= cx.now {
+                *ask_at = cx.now + REPORT_WAIT_EVERY;
+                cx.send(call.submitter, Message::Actor(ActorMessage::AskIfWanted(self.life.into(), call.attempt)));
+            }
+        }
         if self.may_wait_behind_generator() {
             self.close_unread_generators(&mut services.cx);
         }
@@ -357,11 +372,20 @@ impl Inbox {
         call
     }
 
+    fn place_of(&self, caller: OwnerId, attempt: AttemptId) -> Option<usize> {
+        self.waiting.get(&caller)?.binary_search_by_key(&attempt, |(_, it)| it.call.id).ok()
+    }
+
+    pub fn on_wanted(&mut self, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
+        if let Some(place) = self.place_of(caller, attempt) {
+            self.unconfirmed.remove(&self.waiting[&caller][place].0);
+            self.advance(services);
+        }
+    }
+
     pub fn cancel(&mut self, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
         let id = SlotId { submitter: caller.node, attempt };
-        let queue = self.waiting.get(&caller);
-        if let Some(place) = queue.and_then(|it| it.binary_search_by_key(&attempt, |(_, it)| it.call.id).ok())
-        {
+        if let Some(place) = self.place_of(caller, attempt) {
             let call = self.take(caller, place);
             self.drop_inputs(call, services);
             end(id, CallEnd::HandedBack, &mut services.cx);
@@ -404,9 +428,12 @@ impl Inbox {
         bytes == 0 || self.input_bytes + bytes <= services.store.budget_bytes() / STORE_PARTS
     }
 
-    /// Whether the caller's first call is behind no fence. Older calls that are not fetching come before it in `firsts`.
+    /// Whether the caller's first call is behind no fence. Older calls that could start come before it in `firsts`.
     fn has_turn(&self, caller: &OwnerId) -> bool {
-        self.fetching.keys().next().is_none_or(|&oldest| oldest >= self.waiting[caller][0].1.follows)
+        let (number, first) = &self.waiting[caller][0];
+        !self.unconfirmed.contains_key(number)
+            && self.fetching.keys().next().is_none_or(|&oldest| oldest >= first.follows)
+            && self.unconfirmed.keys().next().is_none_or(|&oldest| oldest >= first.follows)
     }
 
     /// Gives the worker all the calls that it may have now.
@@ -498,6 +525,7 @@ impl Inbox {
         let (number, call) = queue.remove(place).expect("the call is there");
         self.firsts.remove(&number);
         self.fetching.remove(&number);
+        self.unconfirmed.remove(&number);
         match queue.front() {
             Some(&(first, _)) => _ = self.firsts.insert(first, caller),
             None => _ = self.waiting.remove(&caller),

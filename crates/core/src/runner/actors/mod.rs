@@ -227,8 +227,25 @@ impl Runner {
     /// What the calls that a running attempt makes say of it.
     pub fn origin_of_calls(&self, attempt: SlotId, cx: &Context) -> Option<CallOrigin> {
         let ancestry = self.slots.get(attempt)?.attempt.ancestry.as_deref();
-        let fences = ancestry.map(|it| it.fences.clone()).unwrap_or_default();
-        Some(CallOrigin { attempts: self.as_parent(attempt, cx)?.line, fences })
+        let (indirect, fences) = ancestry.map(|it| (it.indirect.clone(), it.fences.clone())).unwrap_or_default();
+        Some(CallOrigin { attempts: self.as_parent(attempt, cx)?.line, indirect, fences })
+    }
+
+    /// Whether an attempt, which may have ended, has been given up. `None` if it has not, but its lease is over.
+    pub fn has_been_given_up(&self, id: SlotId, services: &Services) -> Option<bool> {
+        let leases = &services.leases;
+        let lease_ends = match self.slots.get(id) {
+            Some(slot) => slot.lease_ends(id, services),
+            None => leases.parent(id).filter(|it| it.is_leased).map(|it| leases.end(id, it.terms.level)),
+        };
+        let is_given_up = self.is_given_up(id) || leases.is_revoked(id);
+        (is_given_up || lease_ends.is_none_or(|end| services.cx.now < end)).then_some(is_given_up)
+    }
+
+    pub fn on_call_wanted(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
+        if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
+            inbox.on_wanted(caller, attempt, services);
+        }
     }
 
     pub fn cancel_call(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
