@@ -48,7 +48,7 @@ NEW_JOB = """
 """
 
 
-def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False, head_restarts=False):
+def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False, head_restarts=False, loses_disk=False):
     answers = scratch() / "answers"
 
     def keep_asking():
@@ -78,8 +78,12 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=Fal
         else:
             run(keep_asking, resources={"n0": 1})
         wait_until(answers.exists, 30, "the first answer")
+        if loses_disk:
+            wait_until(lambda: answers.read_text().count("\n") > 20, 30, "a second of answers")
         if head_restarts:
             cluster.head.kill()
+        if loses_disk:
+            shutil.rmtree(cluster.head.folder)
         for host in network.hosts if rejects else ():
             host.nft(
                 "insert rule ip cuts input ip saddr @blocked meta l4proto tcp reject with tcp reset",
@@ -152,6 +156,12 @@ def test_an_actor_that_is_cut_off_with_a_replaced_head_keeps_its_name(sandboxed)
 @pytest.mark.parametrize("head_restarts", [False, True])
 def test_so_does_one_behind_a_firewall_that_rejects(sandboxed, head_restarts):
     sandboxed(pass_a_name_on, True, True, False, True, head_restarts)
+
+
+@pytest.mark.privileged
+def test_so_does_one_behind_a_cut_while_the_only_head_loses_its_disk(sandboxed):
+    """calls-3"""
+    sandboxed(pass_a_name_on, True, True, False, False, True, True)
 
 
 @pytest.mark.privileged

@@ -1,5 +1,6 @@
 """The calls that an earlier attempt has left neither keep its retry from starting, nor run among the retry's."""
 
+import os
 import signal
 import time
 
@@ -7,12 +8,7 @@ import pytest
 
 import tenure
 from support.actors import Log, answer, start
-from support.tasks import gated, get
-
-OPEN_CASES = {
-    "test_a_child_that_outlasts_its_try_makes_no_call_among_the_retrys": "calls-2",
-    "test_a_retry_that_needs_a_licence_may_release_its_first_trys_argument": "calls-4",
-}
+from support.tasks import echo, gated, get
 
 
 class Total:
@@ -146,6 +142,7 @@ def test_a_task_that_has_used_an_actor_keeps_no_fallback_for_a_wait(cluster, tra
 
 
 def test_a_retry_that_needs_a_licence_may_release_its_first_trys_argument(cluster, trace):
+    """calls-4"""
     cluster.start(resources={"licence": 1})
     log, late = start(Log), [gated.options(num_cpus=0).remote(trace, "argument", 1)]
 
@@ -159,25 +156,75 @@ def test_a_retry_that_needs_a_licence_may_release_its_first_trys_argument(cluste
     assert tenure.wait([work.remote()], timeout=30)[0]
 
 
-def test_a_child_that_outlasts_its_try_makes_no_call_among_the_retrys(cluster, trace):
+@pytest.mark.parametrize("caller", ["new worker", "child"])
+def test_a_retry_lends_its_licence_to_the_argument_of_a_call_that_it_must_follow(cluster, trace, caller):
+    cluster.start(cpus=3, resources={"licence": 1})
+    log, licensed = start(Log), {"resources": {"licence": 1}}
+    get(log.pid.remote())
+
+    def book():
+        return tenure.get(log.add.remote("second"))
+
+    @tenure.remote(max_retries=1, retry_exceptions=True, max_calls=1, **licensed)
+    def work():
+        if trace.note("try") == 1:
+            log.add.remote(echo.options(**licensed).remote(gated.remote(trace, "argument", "first")))
+            raise ConnectionError
+        trace.open("argument")
+        return tenure.get(tenure.remote(book).remote()) if caller == "child" else book()
+
+    assert get(work.remote()) == 2
+
+
+def test_a_late_call_from_far_below_a_lost_attempt_is_refused(cluster, trace):
+    """calls-1"""
+    sound, doomed = cluster.start(2, cpus=3)
+    total, near, far = start(Total, **sound.pin), sound.pin, doomed.pin
+    late = [gated.options(**near).remote(trace, "amount", 100)]
+
+    @tenure.remote(**near)
+    def descend(levels):
+        if levels:
+            descend.remote(levels - 1)
+        else:
+            total.add.remote(late[0])
+            trace.note("called")
+
+    @tenure.remote(**far)
+    def parent():
+        get(total.reset.remote())
+        trace.stop_at(f"reset {trace.note('run')}")
+        descend.remote(30)
+        trace.stop_at("posted")
+        trace.wait_for("called", 2)
+        time.sleep(3)
+        return get(total.read.remote())
+
+    booked = tenure.remote(**near)(lambda: tenure.get(parent.remote())).remote()
+    trace.open("reset 1")
+    trace.wait_for("called")
+    time.sleep(1)
+    doomed.kill()
+    doomed.start()
+    trace.wait_for("reset 2")
+    for gate in ("amount", "reset 2", "posted"):
+        trace.open(gate)
+    assert get(booked) == 100
+
+
+def test_the_child_of_a_crashed_actors_finished_task_still_makes_its_call(cluster, trace):
     cluster.start(cpus=3)
     total = start(Total)
 
     @tenure.remote
     def child():
-        if trace.note("child") == 1:
-            trace.stop_at("first child")
-        get(total.add.remote(1))
+        trace.stop_at("child")
+        return tenure.get(total.add.remote(1))
 
-    @tenure.remote(max_retries=1, retry_exceptions=True)
-    def work():
-        get(total.reset.remote())
-        added = child.remote()
-        if trace.note("try") == 1:
-            raise ConnectionError
-        get(added)
-        trace.open("first child")
-        time.sleep(2)
-        return get(total.read.remote())
-
-    assert get(work.remote()) == 1
+    desk = start(Log, max_restarts=1, max_task_retries=1)
+    [added] = get(desk.call.remote(lambda: tenure.get(tenure.remote(lambda: [child.remote()]).remote())))
+    os.kill(get(desk.pid.remote()), signal.SIGKILL)
+    get(desk.call.remote(lambda: tenure.get(total.reset.remote())))
+    trace.open("child")
+    get(added)
+    assert get(total.read.remote()) == 1

@@ -1,4 +1,4 @@
-"""What no runtime could do better, as docs/limits.md states it. Each fault here really ends a process, or passes a verdict."""
+"""What no runtime could do better, as docs/limits.md states it. Each fault here really ends a process, or passes a time limit."""
 
 import os
 import pickle
@@ -87,3 +87,31 @@ def test_an_actor_may_handle_the_loss_of_another_jobs_driver_that_was_only_pause
     lender.process.send_signal(signal.SIGCONT)
     answer(loaded)
     assert get(cache.read.remote()) == expected
+
+
+@pytest.mark.parametrize(("waits", "expected"), [(False, [2, 1]), (True, [1, 2])], ids=["limit", "way round"])
+def test_a_child_that_outlasts_its_try_may_call_after_the_retrys_child(cluster, trace, waits, expected):
+    """calls-2"""
+    cluster.start(cpus=3)
+    log = start(Log)
+
+    @tenure.remote
+    def child(number):
+        if number == 1 and not waits:
+            trace.stop_at("first child")
+        get(log.add.remote(number))
+        trace.note("added")
+
+    @tenure.remote(max_retries=1, retry_exceptions=True)
+    def work():
+        number = trace.note("try")
+        added = child.remote(number)
+        if number == 2 or waits:
+            get(added)
+        if number == 1:
+            raise ConnectionError
+        trace.open("first child")
+        trace.wait_for("added", 2)
+        return get(log.read.remote())
+
+    assert get(work.remote()) == expected

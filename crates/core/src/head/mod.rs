@@ -235,7 +235,7 @@ impl Head {
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         let next_round = next_round.into_iter().chain(self.feeds.next_relay()).min();
         let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
-        for (node, words) in self.register.take_unsent().into_iter().filter(|_| speaks) {
+        for (node, words) in speaks.then(|| self.register.take_unsent()).unwrap_or_default() {
             if let Some(&connection) = self.routes.get(&node).filter(|it| self.listeners.contains_key(it)) {
                 self.send(connection, FromHead::Names(words));
             }
@@ -413,6 +413,7 @@ impl Head {
         let is_alive = self.roster.peer(sender.node).is_some_and(|peer| peer.incarnation == sender);
         if is_alive && self.routes.insert(sender.node, connection) != Some(connection) {
             self.allocator.on_connected(sender.node);
+            self.register.send_copy_to(sender.node);
         }
         is_alive
     }
@@ -723,6 +724,7 @@ impl Head {
         }
         self.register.is_caught_up |= self.stage == Stage::CaughtUp && self.liveness.has_everybody_reported();
         self.register.tick(&self.roster, now);
+        self.register.send_changes_to(self.routes.keys().copied());
         for (prober, request) in self.liveness.take_indirect_probes() {
             self.send(prober, request);
         }

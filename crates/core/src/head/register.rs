@@ -5,8 +5,9 @@
 //! Invariant: **a name passes on only when its actor is known to have no process.** The actor's owner may say so. Once that has had
 //! its verdict, so may the host. If both are silent, they may be running on behind a cut, and the name waits for an operator.
 //!
-//! What a head finds saved may be old or empty. Owners therefore record their names again with each new connection, and
-//! the head calls no name free until every member has reported.
+//! What a head finds saved may be old or empty. Every member therefore keeps a copy of the entries, and gives it back with each
+//! new connection, on which owners also record their names again. The head calls no name free, and confirms no record, until
+//! every member has reported.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -24,6 +25,7 @@ const STALE_RECORDS_ALLOWED: usize = 1024;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Register {
     entries: BTreeMap<ActorName, NameEntry>,
+    last_serial: u64,
     /// For each name whose owner's node has plainly gone: when every lease that it had granted has ended.
     leases_end: BTreeMap<ActorName, Time>,
     /// Whether it has heard from every member since this head began.
@@ -33,6 +35,8 @@ pub(super) struct Register {
     unsaved: Vec<RosterRecord>,
     records_in_log: usize,
     unsent: BTreeMap<NodeId, Vec<FromRegister>>,
+    /// The changes to the members' copies since the last tick.
+    for_everybody: Vec<FromRegister>,
 }
 
 impl Register {
@@ -43,7 +47,7 @@ impl Register {
                 register.set(name, *entry);
             }
         }
-        Self { unsaved: Vec::new(), ..register }
+        Self { unsaved: Vec::new(), for_everybody: Vec::new(), ..register }
     }
 
     pub fn on_message(&mut self, from: Incarnation, message: ToRegister, roster: &Roster, now: Time) {
@@ -62,7 +66,15 @@ impl Register {
                     known => {
                         // An owner that is back from its verdict has no host yet, and the last may still run the actor.
                         let host = host.or(known.and_then(|entry| entry.host));
-                        self.set(&name, Some(NameEntry { actor, owner: from, host, is_vacant: false }));
+                        let entry = NameEntry { actor, owner: from, host, is_vacant: false, serial: 0 };
+                        // A member that has yet to report may know of a later holder. The owner repeats its record.
+                        if !self.is_caught_up {
+                            return self.set(&name, known.or(Some(entry)));
+                        }
+                        self.set(
+                            &name,
+                            Some(NameEntry { serial: self.last_serial.saturating_add(1), ..entry }),
+                        );
                         FromRegister::Recorded { actor, ticket }
                     }
                 };
@@ -74,9 +86,21 @@ impl Register {
                 }
             }
             ToRegister::NotHosted { name, actor, owner } => {
-                let asked = NameEntry { actor, owner, host: Some(from.node), is_vacant: false };
-                if self.entries.get(&name) == Some(&asked) && roster.has_ended(owner) {
-                    self.vacate(&name, asked, may_return(&asked, roster));
+                let is_as_asked =
+                    |it: &&NameEntry| (it.actor, it.owner, it.host) == (actor, owner, Some(from.node));
+                if let Some(&entry) =
+                    self.entries.get(&name).filter(is_as_asked).filter(|_| roster.has_ended(owner))
+                {
+                    self.vacate(&name, entry, may_return(&entry, roster));
+                }
+            }
+            ToRegister::Remembered { name, entry } => {
+                self.last_serial = self.last_serial.max(entry.serial);
+                let known = self.entries.get(&name);
+                if !self.is_caught_up && known.is_none_or(|known| known.serial < entry.serial) {
+                    self.set(&name, Some(entry));
+                } else if known.is_none_or(|known| known.is_vacant) {
+                    self.send(from.node, FromRegister::Forget(name, entry.serial));
                 }
             }
             ToRegister::Record { .. } | ToRegister::Ended { .. } => {}
@@ -103,7 +127,7 @@ impl Register {
             (_, None) => Some(NameStanding::Free),
             (_, Some(actor)) => {
                 let owner = roster.peer(actor.owner.node)?.incarnation;
-                self.set(name, Some(NameEntry { actor, owner, host: None, is_vacant: false }));
+                self.set(name, Some(NameEntry { actor, owner, host: None, is_vacant: false, serial: 0 }));
                 Some(NameStanding::HeldBy(actor))
             }
         }
@@ -111,7 +135,7 @@ impl Register {
 
     /// Frees the name if the roster shows that its actor has ended, and otherwise asks those who could say so.
     fn review(&mut self, name: &ActorName, roster: &Roster, now: Time) {
-        let Some(&entry @ NameEntry { actor, owner, host, is_vacant }) = self.entries.get(name) else {
+        let Some(&entry @ NameEntry { actor, owner, host, is_vacant, .. }) = self.entries.get(name) else {
             return;
         };
         self.send(owner.node, FromRegister::AskOwner { name: name.clone(), actor });
@@ -171,6 +195,25 @@ impl Register {
             self.leases_end.remove(name);
             self.unsaved.push(RosterRecord::Name(name.clone(), entry));
             self.records_in_log += 1;
+            self.last_serial = self.last_serial.max(entry.map_or(0, |it| it.serial));
+            self.for_everybody.extend(match entry.filter(is_copied) {
+                Some(entry) => Some(FromRegister::Remember(name.clone(), entry)),
+                None => before.filter(is_copied).map(|it| FromRegister::Forget(name.clone(), it.serial)),
+            });
+        }
+    }
+
+    /// The member has a new connection, and may have missed changes.
+    pub fn send_copy_to(&mut self, member: NodeId) {
+        for (name, &entry) in self.entries.iter().filter(|(_, entry)| is_copied(entry)) {
+            self.unsent.entry(member).or_default().push(FromRegister::Remember(name.clone(), entry));
+        }
+    }
+
+    pub fn send_changes_to(&mut self, members: impl Iterator<Item = NodeId>) {
+        let changes = std::mem::take(&mut self.for_everybody);
+        for member in members.take_while(|_| !changes.is_empty()) {
+            self.unsent.entry(member).or_default().extend(changes.iter().cloned());
         }
     }
 
@@ -195,6 +238,11 @@ impl Register {
         self.records_in_log = self.entries.len();
         self.entries.iter().map(|(name, &entry)| RosterRecord::Name(name.clone(), Some(entry))).collect()
     }
+}
+
+/// An actor takes no call before its record has been confirmed.
+fn is_copied(entry: &NameEntry) -> bool {
+    entry.serial > 0 && !entry.is_vacant
 }
 
 fn is_gone(node: NodeId, roster: &Roster) -> bool {

@@ -4,8 +4,8 @@ use super::Node;
 use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Life, Message, NodeId, Outcome,
-    OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Life, Message, NodeId,
+    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -137,7 +137,8 @@ impl Node {
                 }
             }
             ActorMessage::HasUnstartedCalls { attempt, actor, last } => {
-                let task = services.placement.on_unstarted_call((from, attempt), (actor, last), services.cx.now);
+                let task =
+                    services.placement.on_unstarted_call((from, attempt), (actor, last), services.cx.now);
                 if let Some((parent, _)) = task.and_then(|task| services.leases.parent_of(task)) {
                     report_unstarted_calls(parent, (actor, last), &mut services.cx);
                 }

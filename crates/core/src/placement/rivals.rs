@@ -421,7 +421,11 @@ impl Placement {
     }
 
     /// The calls of earlier tries that have yet to start, with their actors. A report that has not been repeated lapses.
-    pub fn calls_left_before(&self, retry: AttemptName, now: Time) -> impl Iterator<Item = (ActorId, TaskId)> {
+    pub fn calls_left_before(
+        &self,
+        retry: AttemptName,
+        now: Time,
+    ) -> impl Iterator<Item = (ActorId, TaskId)> {
         let tries =
             self.rivals.unstarted_calls.range((retry.task, AttemptId(0))..(retry.task, retry.attempt));
         let counted = tries.filter(|&(key, _)| self.rivals.all[key].state == State::Counted);

@@ -13,7 +13,8 @@ use super::{Runner, long_runs};
 use crate::context::Context;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    Ancestry, Attempt, CallOrigin, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId, TaskId, Time,
+    Ancestry, Attempt, CallOrigin, Caller, NodeId, OwnerId, ProcessId, Rank, Reach, RequestId, ResultId,
+    TaskId, Time,
 };
 
 /// What a task has been blocked on for this long is hurried, and again after each longer pause.

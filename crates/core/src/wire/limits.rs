@@ -131,7 +131,8 @@ impl crate::ToRegister {
         let (Self::Find { name, .. }
         | Self::Record { name, .. }
         | Self::Ended { name, .. }
-        | Self::NotHosted { name, .. }) = self;
+        | Self::NotHosted { name, .. }
+        | Self::Remembered { name, .. }) = self;
         require(name.is_shared() && !name.is_too_long(), "a name that the head does not keep")
     }
 }

@@ -92,6 +92,8 @@ pub struct NameEntry {
     pub host: Option<NodeId>,
     /// Its end has been confirmed, so the name is free. But its job's driver is only silent, and may restart it.
     pub is_vacant: bool,
+    /// Each `Record` that a head confirms gets a higher one, so that the next head can tell which copy is the latest.
+    pub serial: u64,
 }
 
 /// From a node to the head's register.
@@ -105,6 +107,8 @@ pub enum ToRegister {
     Ended { name: ActorName, actor: ActorId, may_restart: bool },
     /// From a host: the actor has no process here, and this incarnation of its owner's node can start none.
     NotHosted { name: ActorName, actor: ActorId, owner: Incarnation },
+    /// From any member, on each new connection: an entry that it was told to remember.
+    Remembered { name: ActorName, entry: NameEntry },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -130,6 +134,10 @@ pub enum FromRegister {
         actor: ActorId,
         owner: Incarnation,
     },
+    /// To every member, so that the entry outlasts the head's disk.
+    Remember(ActorName, NameEntry),
+    /// The entry with this serial has ended.
+    Forget(ActorName, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

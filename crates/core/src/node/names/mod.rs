@@ -8,10 +8,12 @@
 mod directory;
 mod holdings;
 
+use std::collections::BTreeMap;
+
 use super::Node;
 use crate::context::Context;
 use crate::{
-    ActorMessage, ActorName, ActorReply, Effect, FromRegister, JobId, Member, Message, NameHolder,
+    ActorMessage, ActorName, ActorReply, Effect, FromRegister, JobId, Member, Message, NameEntry, NameHolder,
     NameMessage, NamedActor, NodeId, Reply, Time, ToHead, ToRegister, Wanter,
 };
 
@@ -19,6 +21,8 @@ use crate::{
 pub(super) struct Names {
     directory: directory::Directory,
     holdings: holdings::Holdings,
+    /// This node's copy of the head's register.
+    remembered: BTreeMap<ActorName, NameEntry>,
     /// They go in one message at the end of the poll, since the head's connection queues only a few.
     to_head: Vec<ToRegister>,
 }
@@ -38,6 +42,9 @@ impl Names {
 
     /// The head may be a new one, whose disk is old or empty.
     pub fn on_head_connected(&mut self) {
+        let copies =
+            self.remembered.iter().map(|(name, &entry)| ToRegister::Remembered { name: name.clone(), entry });
+        self.to_head.extend(copies);
         self.holdings.record_again(&mut self.to_head);
     }
 
@@ -68,7 +75,7 @@ impl Node {
     }
 
     pub(super) fn on_name_message(&mut self, from: NodeId, message: NameMessage) {
-        let (Names { directory, holdings, to_head }, cx) = (&mut self.names, &mut self.services.cx);
+        let (Names { directory, holdings, to_head, .. }, cx) = (&mut self.names, &mut self.services.cx);
         match message {
             NameMessage::Ask { name, .. } if name.is_too_long() => {}
             NameMessage::Ask { asker, name, claim } => directory.ask(asker, name, claim, to_head, cx),
@@ -105,6 +112,15 @@ impl Node {
             FromRegister::Taken { name, actor, by } => {
                 self.names.holdings.on_refused(actor, by);
                 send(by.owner.node, NameMessage::Check { name, actor: by, question: None }, cx)
+            }
+            FromRegister::Remember(name, entry) => {
+                let copy = self.names.remembered.entry(name).or_insert(entry);
+                *copy = std::cmp::max_by_key(*copy, entry, |it| it.serial);
+            }
+            FromRegister::Forget(name, serial) => {
+                if self.names.remembered.get(&name).is_some_and(|copy| copy.serial <= serial) {
+                    self.names.remembered.remove(&name);
+                }
             }
             FromRegister::AskOwner { name, actor } => self.report_if_ended(name, actor),
             FromRegister::AskHost { name, actor, owner } => {

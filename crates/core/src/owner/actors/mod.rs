@@ -29,8 +29,8 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorStatus, Ancestors, Ancestry, AttemptId, AttemptName, CallEnd, CallOrigin,
-    Fence, Killing, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
+    ActorAddress, ActorEnd, ActorId, ActorStatus, Ancestors, Ancestry, AttemptId, AttemptName, CallEnd,
+    CallOrigin, Fence, Killing, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -102,7 +102,8 @@ pub(super) fn on_run_ended(
 
 /// The attempt is not its task's first. Its calls, and those of its descendants, say so to each actor.
 pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, services: &Services) {
-    let (placement, now, ancestors) = (&services.placement, services.cx.now, services.leases.ancestors_of(attempt.task));
+    let (placement, now, ancestors) =
+        (&services.placement, services.cx.now, services.leases.ancestors_of(attempt.task));
     let Ancestry { fences, indirect, .. } = Arc::make_mut(run.ancestry.get_or_insert_default());
     fences.retain(|fence| fence.attempt.task != attempt.task);
     // As with the ancestors themselves, a distant one that has counted is left out.

@@ -580,11 +580,7 @@ fn send(
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.confined.extend((is_confined && !is_backup).then_some(id));
     if run.was_sent && !is_backup {
-        actors::fence_earlier_attempts(
-            run,
-            crate::AttemptName { task: name, attempt: id },
-            services,
-        );
+        actors::fence_earlier_attempts(run, crate::AttemptName { task: name, attempt: id }, services);
     }
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));

@@ -254,7 +254,10 @@ impl Inbox {
         for (call, ask_at) in self.unconfirmed.values_mut() {
             if *ask_at <= cx.now {
                 *ask_at = cx.now + REPORT_WAIT_EVERY;
-                cx.send(call.submitter, Message::Actor(ActorMessage::AskIfWanted(self.life.into(), call.attempt)));
+                cx.send(
+                    call.submitter,
+                    Message::Actor(ActorMessage::AskIfWanted(self.life.into(), call.attempt)),
+                );
             }
         }
         if self.may_wait_behind_generator() {

@@ -227,7 +227,8 @@ impl Runner {
     /// What the calls that a running attempt makes say of it.
     pub fn origin_of_calls(&self, attempt: SlotId, cx: &Context) -> Option<CallOrigin> {
         let ancestry = self.slots.get(attempt)?.attempt.ancestry.as_deref();
-        let (indirect, fences) = ancestry.map(|it| (it.indirect.clone(), it.fences.clone())).unwrap_or_default();
+        let (indirect, fences) =
+            ancestry.map(|it| (it.indirect.clone(), it.fences.clone())).unwrap_or_default();
         Some(CallOrigin { attempts: self.as_parent(attempt, cx)?.line, indirect, fences })
     }
 
@@ -242,7 +243,13 @@ impl Runner {
         (is_given_up || lease_ends.is_none_or(|end| services.cx.now < end)).then_some(is_given_up)
     }
 
-    pub fn on_call_wanted(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
+    pub fn on_call_wanted(
+        &mut self,
+        life: Life,
+        caller: OwnerId,
+        attempt: AttemptId,
+        services: &mut Services,
+    ) {
         if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
             inbox.on_wanted(caller, attempt, services);
         }
