@@ -48,9 +48,13 @@ The way round is `max_task_retries` with `max_restarts`, or letting the error pr
 
 ### An actor may handle the loss of a driver that was only paused
 
-This is the rest of keeping-6. An actor that several jobs share reads a handle of one job's driver, and that driver has been silent for 19 s. In one history its machine has died. In the other it is paused, and returns a second later. Until then the two are the same to every node.
+This is the rest of keeping-6. An actor that several jobs share reads a handle of one job's driver, and that driver has been silent for 19 s. In one history its machine has died. In the other it is paused, and returns later. Until then the two are the same to every node.
 In the first, the read must end, or one dead client stops the actor for all the others. And the method must be able to handle the error, since a service that skips a dead client is an ordinary program. So it can do the same in the second history.
-A longer wait only moves the line. The way round is `max_task_retries`, with which the read waits for 2 minutes, or letting the error propagate. This limit is wider than before too: the answer of the method that caught the error used to be refused.
+
+A second reader objected that this shows some line to be needed, and not that it is at 19 s. The promises fix it to within 11 s. Promise 4 gives a reader its error within 10 s, and the contract lets an actor wait longer only until the error is final, which is when a head has decided.
+Promise 3 frees what a dead driver held within 30 s, which takes that decision. So the read must raise within 30 s of a death, and so in any longer pause. The 11 s that are left go to reclaiming: 4 s for late holders to be listed, 3 s to move kept values to disk, and 4 s of slack.
+
+The way round is `max_task_retries`, with which the program asks for a wait of 2 minutes, or letting the error propagate. This limit is wider than on b2aa64cc, which refused the answer of the method that caught the error, and so failed that ordinary service.
 
 `tests/ray_core/test_limits_of_calls.py` has each limit and its way round.
 

@@ -27,13 +27,38 @@ The change added 351 lines to the product, with a unit test, and deleted 432. It
 
 It now checks that no call starts after one of a later attempt. Its tasks may raise, and may end with calls unfinished. In 1,200 seeds that check did not fail. A refusal at a fence is rare there, about one seed in a hundred, since most stale calls are cancelled at their callers.
 
+## Later changes
+
+| Bug | Cause | Chosen | Not chosen, and why |
+|---|---|---|---|
+| calls-4 | A retry that needed a named resource waited for the earlier calls' arguments, lest it keep the resource from their tasks. | It starts after the usual 20 s. While it is blocked on a held call, the task's owner passes its loan on to the earlier calls, and so to their inputs. | A limit on that wait. It would bring back the deadlock that the wait avoided. |
+| calls-1, deep calls | An attempt named only 13 ancestors. So neither a fence nor the driver could tell that a deeper task descended from a lost attempt. | It names them all. Beyond the first and the nearest twelve, each submitter drops those that it knows to have counted. | A higher cap with an error in doubtful cases. A long chain with one crashed side task would meet that error. A Bloom filter fills up in such a chain. |
+| calls-1, an actor's tasks | They had no ancestors at all. | They name the epoch apart from their ancestors. Such a call waits a lease from the next epoch's fence, by when every unfinished task has stopped, and then asks its caller's node. | Refusing it. The child of a finished task must run, and would get an error. Making those tasks the life's children would cancel that child, and a long-lived actor's list of them would grow. |
+
+A sent call whose attempt has been given up is also no longer sent again, when it comes back or its actor restarts.
+
+## A limit, with its proof
+
+**A child that outlasts a try that raised may call an actor beside the retry** (calls-2). A try submits a child and raises. The child is a submitted task, so promise 5 says that it runs, and with it its call.
+In program A the retry resets an actor and submits the same child again, and the first child's late `add` is unwanted. In program B the retry does the same, and waits for both calls, since it counts its tries. The late call may also be a listener's report, or the return of a lock.
+The two make the same requests until the late call arrives, or the retry reads the actor.
+
+| The runtime could | That fails |
+|---|---|
+| Run the late call | A |
+| Refuse it, or stop the child | B, which loses a call of a task that nothing has cancelled |
+| Hold it until the retry has ended | B, which hangs. It also fails an A whose driver reads the total afterwards. |
+| Start the retry only when the child has ended | A form of B whose child waits for the retry |
+
+The 20 s for which a retry waits only makes A rarer. A's wrong total is a repeated side effect: a loop that catches the exception and tries again gives the same total with no retry by the runtime.
+The way round is to wait for children before raising.
+
 ## What is weak
 
-- **A retry starts up to 20 s later than it did,** if the try that raised has left a call that cannot start.
-- If the task needs a named resource, the retry does not start while such a call lacks an argument. So it never ends if only the retry makes that argument. That is calls-4.
-- A descendant that is still running 20 s after a try raised makes its calls beside the retry's. That is calls-2, which is leads-8 for actors.
-- A call is not refused if it comes late from more than 12 levels below the lost attempt, unless that is the driver's own task. Nor is one from a task that a crashed actor had submitted. Both are still ordered if they reached the actor first, and are cancelled if their caller's node can be told.
-- A retry no longer lends a named resource to such a call's argument. It holds none while it waits, but its parent or its child might.
+- A retry starts up to 20 s later than it did, if the try that raised has left a call that cannot start.
+- A chain of tasks carries an ancestor until it next submits from a node that knows that ancestor to have counted. A node remembers the last 4,096 such attempts, and what a dead node knew is dropped only with a later one.
+- The tasks of an actor that has retired run on, even if the attempt that created that actor is then lost.
+- If an actor's node dies just after one of its tasks has ended, nobody can tell whether that task had counted. Its children run on, and make their calls after the wait.
 
 ## Tests that changed
 

@@ -35,9 +35,26 @@ It now restarts the head from its disk, and checks that no call starts while ano
 The claimant sees the same in both. Granting the name is wrong in the second, so it must wait in the first. The way round is a standby head, or no namespace.
 The earlier polls could grant a name with no head if every driver that had ever been known answered. That case now waits too.
 
+## The members' copies
+
+A head that lost its disk while a named actor and its owner were behind a cut gave the name out again (calls-3). Now the head sends each confirmed entry to every member within a tick of 250 ms, and members give their copies to each new head.
+Entries have serial numbers, and the head takes the highest for each name. It confirms no host until every member has reported, since a driver that is back from its verdict could otherwise take a name that has passed on.
+
+| Not chosen | Why |
+|---|---|
+| Refusing every name while an unknown member is silent | A head often shares its machine with a node. Losing both would block all names until an operator came. |
+| A few witnesses | They must be chosen again as they die, and all may be behind the one cut. |
+| Reviewing every differing copy in turn, with no serial numbers | An old copy's owner could take the name before the newer copy had its turn. |
+
+A new head is sent each name by each member. That was not measured on a large fleet.
+
+**What no runtime could do.** The name can still be given twice if the head's disk is lost and no member that the new head hears from was told of the name. That head and those members are then in the same state as if the name had never been given, and in that history a claim must succeed.
+The actor could stop itself when it hears no head, but to it the cut looks like an outage, through which jobs must carry on.
+Waiting for the members' answers before the actor starts would only move the line, since a member that does not answer is declared dead and the start must then go ahead.
+
 ## What is weak
 
-- If a head loses its disk while a named actor and its owner are behind a cut, the name can be given out again. When the cut heals, the actor that the head does not have is killed.
+- A member that missed the end of an entry brings it back at the next head. That head asks its owner and host as usual. If both are silent, an operator must release the name again.
 - A driver that returns from its verdict may run its actor's constructor beside the new holder, until it hears that the name is taken. That actor gets no call.
 - `tenure kill` counts as proof that a driver has gone. If it is really running behind a cut with its actor, the name passes on after a lease.
 - A task that has waited a minute for a head gets `ActorUnavailableError` from `get_actor` or from creating a named actor, and may make a fallback of it.

@@ -1,4 +1,4 @@
-"""What docs/actors.md promises beyond Ray's cases. `crates/sim/tests/actors` has the long faults."""
+"""What docs/actors.md promises beyond Ray's cases. The simulator's `--actors` has the long faults."""
 
 import asyncio
 import atexit

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{CopyPurpose, Message, Outcome, ResultKind, Stop};
+use tenure_core::{ActorMessage, CallEnd, CopyPurpose, Message, Outcome, ResultKind, Stop};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Coverage(FxHashMap<&'static str, u64>);
@@ -53,6 +53,9 @@ impl Coverage {
             Message::Doubt(_) => "message: doubt",
             Message::Crawling(_) => "message: crawling",
             Message::Divert { .. } => "message: divert",
+            Message::Actor(ActorMessage::Ended(_, CallEnd::Overtaken)) => "call: refused at a fence",
+            Message::Actor(ActorMessage::Ended(_, CallEnd::HandedBack)) => "call: handed back",
+            Message::Actor(ActorMessage::AskIfWanted(..)) => "call: held at a fence",
             Message::OwnerGone(_) => "message: owner gone",
             _ => "message: other",
         });

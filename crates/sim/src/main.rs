@@ -54,6 +54,12 @@ struct Kind {
     /// Make some of the tasks generators.
     #[arg(long)]
     generators: bool,
+    /// Add threads that use actors.
+    #[arg(long)]
+    actors: bool,
+    /// Have the drivers submit some of their tasks dormant.
+    #[arg(long)]
+    dormant: bool,
 }
 
 impl Kind {
@@ -64,6 +70,8 @@ impl Kind {
             Self { writers: true, .. } => Plan::with_writers,
             Self { accounts: true, .. } => Plan::with_accounts,
             Self { generators: true, .. } => Plan::with_generators,
+            Self { actors: true, .. } => Plan::with_actors,
+            Self { dormant: true, .. } => Plan::with_dormant_tasks,
             _ => Plan::from_seed,
         }
     }

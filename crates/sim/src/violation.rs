@@ -26,6 +26,20 @@ pub enum Rule {
     RunsOnce,
     /// Two attempts of a task overlap, or their descendants do, only if one is confined or the task has asked for backups.
     OneAttemptAtATime,
+    /// A dormant task runs only once its group has been used or woken, and a group is replaced only if none of it has run.
+    DormantUntilUsed,
+    /// An actor starts each call at most once for each of its tries, and in its caller's order.
+    CallsInOrder,
+    /// No call starts after one of a later attempt.
+    CallsOfLaterAttempts,
+    /// A call to a dead actor does not wait for long.
+    CallsEndInTime,
+    /// Two actors of one name never both run.
+    OneActorForAName,
+    /// An actor, or an attempt that has used one, is never shown a provisional error.
+    StateSeesNoGuess,
+    /// A provisional error that comes through such code is not shown 3 s after the last fault.
+    GuessesPass,
     /// A deterministic task's result is never refused as different, unless no node had room for a copy, or its owner's disk was damaged.
     DoubtedResultsAreKept,
     /// A recipe is in one pack at a time.

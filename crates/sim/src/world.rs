@@ -331,6 +331,7 @@ impl<'plan> World<'plan> {
                     oracle.history.life_mut(OwnerId { node, process }).leaves_its_table =
                         machine.core.will_inherit(process);
                 }
+                oracle.note_reply(OwnerId { node, process }, &reply, env)?;
                 machine.post(process, reply, env)
             }
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,

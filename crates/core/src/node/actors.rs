@@ -150,7 +150,12 @@ impl Node {
                     services.cx.send(from, Message::Actor(ActorMessage::NotHeld { retry, actor, caller }));
                 }
                 for (call, rank) in calls.into_iter().filter_map(|call| Some((call, rank?))) {
-                    services.cx.send(call.owner.node, Message::Hurry { result: call.first_output(), rank });
+                    services.cx.send(call.owner.node, Message::Actor(ActorMessage::HurryCall(call, rank)));
+                }
+            }
+            ActorMessage::HurryCall(call, rank) => {
+                if let Some(owner) = self.owners.get_mut(call.owner) {
+                    owner.hurry_call(call.seq, rank, services);
                 }
             }
             ActorMessage::NotHeld { retry, actor, caller } => {

@@ -115,6 +115,8 @@ pub enum ActorMessage {
         /// What those calls inherit, if a blocked holder of named resources waits for the retry's.
         rank: Option<Rank>,
     },
+    /// To the owner of such a call, whose result nobody may hold.
+    HurryCall(TaskId, Rank),
     NotHeld {
         retry: AttemptName,
         actor: ActorId,

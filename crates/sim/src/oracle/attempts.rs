@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tenure_core::timing::{HICCUP, LEASE};
-use tenure_core::{NodeId, Outcome, OwnerId, Time};
+use tenure_core::{Confinement, NodeId, Outcome, OwnerId, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
@@ -53,6 +53,25 @@ pub(super) struct Run {
     /// ...and that has reached its owner's node.
     pub was_heard: bool,
     pub heard_at: Time,
+}
+
+impl Run {
+    pub fn new(worker: OwnerId, sent: Time, confinement: Option<Confinement>, began: Time) -> Self {
+        Self {
+            worker,
+            sent,
+            began,
+            ended: None,
+            has_failed: false,
+            met_passing_failure: false,
+            is_confined: confinement.is_some(),
+            is_backup: confinement.is_some_and(|it| !it.may_create_files),
+            has_outlasted_rivals: false,
+            has_finished: false,
+            was_heard: false,
+            heard_at: Time::default(),
+        }
+    }
 }
 
 impl Attempts {

@@ -201,6 +201,7 @@ impl Oracle {
 
     /// Promise 4: a read does not outlast its result's owner by more than the limit.
     pub(super) fn check_deadline(&self, reader: OwnerId, read: &Read, env: &Env) -> Checked {
+        self.check_hears_of_death(reader, read, env)?;
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
             let since = died.max(read.asked);

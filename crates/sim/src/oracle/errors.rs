@@ -104,8 +104,9 @@ impl Oracle {
         let fate = call.map(|call| call.fate.get()).unwrap_or_default();
         let grant = |exemption, applies: bool| applies && env.exemptions.grant(exemption, origin);
         let is_allowed = match failure.cause {
-            // No plan has an actor. `tests/actors` has those.
-            Cause::ActorDied(_) | Cause::ActorUnavailable { .. } => false,
+            Cause::ActorDied(_) | Cause::ActorUnavailable { .. } => {
+                call.is_some_and(|call| self.may_actor_fail(call, failure, env))
+            }
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
@@ -371,7 +372,7 @@ impl Oracle {
     }
 
     /// An exception does not count if its worker had been told of a loss that has not come about.
-    fn raises(&self, call: &Call) -> u32 {
+    pub(super) fn raises(&self, call: &Call) -> u32 {
         let is_wrong =
             |&owner: &OwnerId| owner == driver_of(call.job.driver()) || !self.history.has_looked_dead(owner);
         let is_false = |told: &&Vec<OwnerId>| told.iter().any(is_wrong);
@@ -387,7 +388,7 @@ impl Oracle {
         call.task.max_retries.is_some_and(|most| fate.deaths + fate.timeouts + raises > most.max(least))
     }
 
-    fn may_have_had_no_worker(&self, call: &Call) -> bool {
+    pub(super) fn may_have_had_no_worker(&self, call: &Call) -> bool {
         self.history.false_starts(call.job, call.submitted).count() >= FEWEST_FALSE_STARTS
     }
 
@@ -427,13 +428,13 @@ impl Oracle {
         own.into_iter().chain(ancestors.filter(|fate| fate.cancelled_recursively))
     }
 
-    /// The result, and all whose values it is made from.
+    /// The result, all whose values it is made from, and the actors that those were asked of.
     pub(super) fn lineage(&self, result: ResultId) -> Vec<ResultId> {
         let (mut lineage, mut seen, mut next) = (vec![result], FxHashSet::default(), 0);
         while let Some(&result) = lineage.get(next) {
-            lineage.extend(
-                self.call(result).iter().flat_map(|call| &call.inputs).filter(|&&it| seen.insert(it)),
-            );
+            let actor = self.call(result).and_then(|call| call.actor()).map(|actor| actor.first_output());
+            let inputs = self.call(result).into_iter().flat_map(|call| &call.inputs).copied();
+            lineage.extend(inputs.chain(actor).filter(|&it| seen.insert(it)));
             next += 1;
         }
         lineage
@@ -441,7 +442,8 @@ impl Oracle {
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
     pub fn check_all_ran(&self, env: &Env) -> Checked {
-        for call in self.calls.iter().filter(|call| call.runs.get() == 0) {
+        for call in self.calls.iter().filter(|call| call.runs.get() == 0 && !self.may_await_dead_actor(call))
+        {
             let exemption = self
                 .lineage(call.id.first_output())
                 .into_iter()

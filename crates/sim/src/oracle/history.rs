@@ -40,6 +40,8 @@ pub struct Life {
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
+    /// It is an actor that has been told that no handle of it is left.
+    pub is_retiring: bool,
     /// It has been assigned a confined attempt.
     pub is_confined: bool,
     /// It has said that its job's files changed under a task.
@@ -146,6 +148,7 @@ impl History {
                 table_closed: None,
                 was_retired: false,
                 died_with_node: false,
+                is_retiring: false,
                 is_confined: false,
                 has_changed_files: false,
                 was_false_start: false,

@@ -27,7 +27,7 @@ impl Oracle {
         transfers: &Transfers,
         env: &mut Env,
     ) -> Checked {
-        if !self.history.is_dead(worker) {
+        if !self.history.is_dead(worker) && !self.is_actor_to_end(worker, env) {
             let is_allowed =
                 env.exemptions.grant(self.why_killed(worker, death, machines, transfers, env), worker);
             let last_task = self.history.life(worker).ran.last().copied();
@@ -45,7 +45,7 @@ impl Oracle {
         if machines.get(worker.node).is_some_and(|machine| machine.core.has_inherited(worker)) {
             self.inherited(worker, env);
         } else {
-            if !self.history.is_dead(worker) && !self.may_drop_table(worker) {
+            if !self.history.is_dead(worker) && !self.may_drop_table(worker) && !self.is_actor(worker) {
                 self.check_unneeded(worker, env)?;
             }
             self.history.life_mut(worker).is_doomed = true;

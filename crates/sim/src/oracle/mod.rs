@@ -4,8 +4,10 @@
 //! for what is being judged (what it counts as held, and what is in its memory), which tasks are pending, and
 //! which nodes it avoids.
 
+mod actors;
 mod attempts;
 mod audit;
+mod dormant;
 mod errors;
 mod exceptions;
 mod exemptions;
@@ -31,12 +33,14 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest, Ending, Failure,
-    Got, JobId, Message, NodeId, Outcome, OwnerId, Refusal, Request, RequestId, ResultId, Supervision,
-    TaskId, Time,
+    ActorMessage, AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest,
+    Ending, Failure, Got, JobId, Message, NodeId, Outcome, OwnerId, Refusal, Request, RequestId, ResultId,
+    Supervision, TaskId, Time,
 };
 
+use self::actors::Actors;
 use self::attempts::{Attempts, Run, Sent};
+use self::dormant::Dormant;
 pub use self::exemptions::{Exemption, Exemptions};
 pub use self::history::History;
 use self::holds::Holds;
@@ -47,7 +51,7 @@ use self::starvation::Waits;
 use self::streams::Stream;
 pub use self::value::Value;
 use crate::env::Env;
-use crate::plan::Task;
+use crate::plan::{Duty, Task};
 use crate::process::Death;
 use crate::violation::{Checked, ensure};
 
@@ -192,6 +196,8 @@ pub struct Oracle {
     ended_since_audit: Vec<TaskId>,
     garbage: FxHashMap<ResultId, Garbage>,
     waits: Waits,
+    actors: Actors,
+    dormant: Dormant,
 }
 
 impl Oracle {
@@ -232,6 +238,11 @@ impl Oracle {
         let raised_after_being_told = RefCell::default();
         let is_confined = self.history.life(id.owner).is_confined;
         let parent = parent.or(self.running.get(&id.owner).copied().filter(|_| is_confined));
+        // What an actor submits ends with its process, and has no parent.
+        let parent = parent.filter(|_| !self.actors.is_actor(id.owner));
+        if task.duty != Duty::Task {
+            self.used_actors(id.owner, env.now());
+        }
         let parents_run = parent.and_then(|parent| {
             self.call_of(parent)?.attempts.borrow().runs.iter().rposition(|run| run.worker == id.owner)
         });
@@ -270,9 +281,10 @@ impl Oracle {
 
     /// A request has reached its process's node.
     pub fn heard(&mut self, process: OwnerId, request: &Request, now: Time) {
+        self.note_dormant_request(process, request);
         let (first, count) = match request {
             Request::Put { seq, .. } => (*seq, 1),
-            Request::Submit(call, _) => {
+            Request::Submit(call, _) | Request::Dormant(tenure_core::DormantRequest::Submit(_, call)) => {
                 let submitted = self.call_of(process.task(call.seq)).expect("it was submitted");
                 (call.seq.first_output(), submitted.task.outputs.len())
             }
@@ -323,6 +335,9 @@ impl Oracle {
             {
                 call.attempts.borrow_mut().end_confinement(to);
             }
+            if let Message::Actor(ActorMessage::Call(call)) = message {
+                self.call_of(call.task).expect("it was submitted").runners.borrow_mut().push(to);
+            }
             if let Message::Run(attempt) = message {
                 let call = self.call_of(attempt.task).expect("it was submitted");
                 call.runners.borrow_mut().push(to);
@@ -345,20 +360,7 @@ impl Oracle {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         let sent = call.attempts.borrow().sent.iter().find(|it| it.to == worker.node).map(|it| it.at);
-        let run = Run {
-            worker,
-            sent: sent.unwrap_or_default(),
-            began: env.now(),
-            ended: None,
-            has_failed: false,
-            met_passing_failure: false,
-            is_confined: confinement.is_some(),
-            is_backup: confinement.is_some_and(|it| !it.may_create_files),
-            has_outlasted_rivals: false,
-            has_finished: false,
-            was_heard: false,
-            heard_at: Time::default(),
-        };
+        let run = Run::new(worker, sent.unwrap_or_default(), confinement, env.now());
         env.coverage.add("task: run confined", run.is_confined.into());
         call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
@@ -476,6 +478,7 @@ impl Oracle {
             (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
             life.died_with_node = death == Death::WithNode;
         }
+        self.end_calls_of(process, env.now());
         self.holds.end_all(process, env.now());
         self.reads.retain(|&(reader, _), _| reader != process);
         Ok(())
@@ -515,6 +518,7 @@ impl Oracle {
 
     /// Promise 5: a value has been seen, and with it the values that it was made from.
     pub fn hand_out(&mut self, value: &Rc<Value>, env: &Env) -> Checked {
+        self.check_is_last_answer(value)?;
         let mut seen = vec![value];
         while let Some(value) = seen.pop() {
             let entry = self.results.get_mut(&value.result).expect("it was made");
@@ -556,7 +560,9 @@ impl Oracle {
         match got {
             Got::Expired => env.coverage.count("get: expired"),
             Got::Failed(failure) => {
-                self.judge(reader, &read, failure, env)?;
+                if !self.check_provisional(reader, &read, failure, env)? {
+                    self.judge(reader, &read, failure, env)?;
+                }
                 let owner = failure.result.owner;
                 let may_pass =
                     failure.is_provisional || (failure.cause == Cause::OwnerLost && crate::is_driver(owner));

@@ -45,9 +45,10 @@ impl Oracle {
     }
 
     /// The worker has just started the task.
-    pub fn check_runs_alone(&self, call: &Call, worker: OwnerId, env: &Env) -> Checked {
-        let line = |call, worker| {
-            Vec::from_iter(latest_on(call, worker).into_iter().chain(self.ancestor_runs(call)))
+    pub fn check_runs_alone<'a>(&'a self, call: &'a Call, worker: OwnerId, env: &Env) -> Checked {
+        let line = |call: &'a Call, worker| {
+            let ancestors = self.ancestor_runs(call).filter(|_| !self.is_shared_actor(call.id));
+            Vec::from_iter(latest_on(call, worker).into_iter().chain(ancestors))
         };
         let ours = line(call, worker);
         if ours.iter().all(|(call, _)| call.runs.get() == 1) || run_of(ours[0]).is_confined {
@@ -165,8 +166,9 @@ impl Oracle {
             env.troubles.late_until(node) > since || self.history.disturbed_at.get(&node) > Some(&since)
         };
         let is_any_silent = self.history.slots.keys().any(|&node| was_silent(node, env.ago(LEASE + within)));
-        let must_run_alone =
-            call.attempts.borrow().runs.iter().any(|run| run.is_confined && run.ended.is_some());
+        // An actor is never confined.
+        let must_run_alone = call.is_life()
+            || call.attempts.borrow().runs.iter().any(|run| run.is_confined && run.ended.is_some());
         let is_lessor_silent = |&node: &NodeId| {
             was_silent(node, env.ago(within))
                 || self.history.stopped.get(&node) > Some(&env.ago(2 * LEASE + within))

@@ -62,9 +62,11 @@ impl Oracle {
     /// The results that have had a reference since the last audit.
     fn referenced(&mut self, pending: &[Rc<Call>]) -> FxHashSet<ResultId> {
         let ended = std::mem::take(&mut self.ended_since_audit);
-        let ran = self.running.values();
+        let ran = self.running.values().chain(self.actors.running_calls());
         let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
-        let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
+        // An actor is no reference to itself.
+        let of_tasks: Vec<_> =
+            tasks.flat_map(|call| call.handles().chain(call.outputs().filter(|_| !call.is_life()))).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
         let roots = roots.chain(self.items_open_since(self.audited_at));
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
@@ -113,7 +115,8 @@ impl Oracle {
     /// Each result that is counted as held or has copies in shared memory, with those copies.
     fn remains(&self, machines: &Machines) -> FxHashMap<ResultId, Vec<(NodeId, Extent)>> {
         let held = self.results.keys().filter(|&&result| machines.is_held(result));
-        let mut remains: FxHashMap<_, _> = held.map(|&result| (result, Vec::new())).collect();
+        let mut remains: FxHashMap<_, _> =
+            held.copied().chain(self.running_actors()).map(|result| (result, Vec::new())).collect();
         for machine in machines.running() {
             for (copy, extent) in machine.core.copies_in_memory() {
                 // An owner's own copy of a borrowed input has another name.
@@ -292,7 +295,12 @@ impl Oracle {
         env: &mut Env,
     ) -> Checked {
         // A pending task may be waiting for a download, and a slow link can make that last any time.
-        if !self.running.is_empty() || !self.reads.is_empty() || transfers.is_any_under_way(machines) {
+        let has_dormant = pending.iter().any(|call| self.dormant.contains(call.id));
+        if has_dormant
+            || !self.running.is_empty()
+            || !self.reads.is_empty()
+            || transfers.is_any_under_way(machines)
+        {
             self.active_at = env.now();
         }
         let calm_since =

@@ -237,6 +237,8 @@ impl Oracle {
             self.history.is_dead(driver) || self.history.outlawed_until(driver.node) > Some(self.audited_at);
         let is_suspended = is_away && self.was_suspended(call.id.owner);
         !is_suspended
+            && !self.needs_no_room(call)
+            && !self.dormant.contains(call.id)
             && !self.running.values().any(|&task| task == call.id)
             && call.inputs.iter().all(is_available)
     }

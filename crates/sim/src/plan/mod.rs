@@ -2,6 +2,8 @@
 //!
 //! A plan is plain data, drawn from a seed or written by hand.
 
+mod actors;
+mod dormant;
 mod generators;
 mod nesting;
 mod program;

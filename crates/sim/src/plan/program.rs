@@ -7,19 +7,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_core::{BackupRule, Resources, StreamOptions};
+use tenure_core::{ActorName, BackupRule, Killing, Resources, Role, StreamOptions};
 
 use super::Manner;
 
 pub type Program = Arc<[Step]>;
 
-/// Chooses a handle from the row, where a dropped one leaves a gap.
+/// Chooses a handle from the row, where a dropped one leaves a gap. Only `Actor` chooses an actor's.
 #[derive(Clone, Copy, Debug)]
 pub enum Pick {
     /// The first at or after this place, counting round.
     At(usize),
     /// The one with this many after it, counting round.
     Recent(usize),
+    /// The same among the actors' handles.
+    Actor(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +71,16 @@ pub enum Step {
         force: bool,
         recursive: bool,
     },
+    /// Takes a handle of the actor that has this name, if any has.
+    Find(ActorName),
+    Kill(Pick, Killing),
+    /// The plain tasks that this thread of a driver's submits are dormant, until the next `Wake` or `Replace`.
+    BeginDormant,
+    Wake,
+    /// Of the dormant tasks whose handles it has, every so many get the recipe of a load. The others are dropped.
+    Replace {
+        every: usize,
+    },
     /// Starts a thread, which shares these handles, takes over the views and may outlive the task.
     Fork(Vec<Pick>, Program),
     /// The task raises, on its first `runs` runs.
@@ -108,6 +120,7 @@ pub struct Contents {
 
 #[derive(Clone, Debug)]
 pub struct Task {
+    pub duty: Duty,
     pub steps: Program,
     /// A generator's first output is its completion, and the others are its items, one for each [`Step::Yield`].
     pub outputs: Vec<Contents>,
@@ -120,6 +133,28 @@ pub struct Task {
     pub verify: bool,
     pub backup: BackupRule,
     pub timeout: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Duty {
+    Task,
+    /// Its steps are an actor's constructor. Its submitter claims the name, and has no handle if that is refused.
+    Life {
+        name: Option<ActorName>,
+        concurrency: u32,
+    },
+    /// Its steps are a method of the actor that its first carried pick chooses.
+    Call,
+}
+
+impl Duty {
+    pub(crate) fn role(&self) -> Role {
+        match self {
+            Self::Task => Role::Task,
+            Self::Life { name, .. } => Role::Actor { is_named: name.is_some() },
+            Self::Call => Role::Method,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +174,7 @@ impl Task {
     /// A deterministic task with the default options.
     pub fn new(steps: impl Into<Program>, outputs: Vec<Contents>) -> Self {
         Self {
+            duty: Duty::Task,
             steps: steps.into(),
             outputs,
             stream: None,

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tenure_core::{
-    Call, Caller, Cover, Ending, Event, Extent, FunctionId, Job, OwnerId, Payload, Reply, Request, RequestId,
-    ResultId, Sealed, Seq, SiteId, TaskId, Template, TemplateId, Time, View,
+    Call, Caller, Cover, DormantGroup, DormantRequest, Ending, Event, Extent, FunctionId, Job, OwnerId,
+    Payload, Reply, Request, RequestId, ResultId, Role, Sealed, Seq, SiteId, TaskId, Template, TemplateId,
+    Time, View,
 };
 
 use super::Scene;
@@ -27,6 +28,7 @@ pub struct Object {
     pub result: ResultId,
     /// It came in a task's arguments, or out of the value of a handle that did.
     pub was_given: bool,
+    pub is_actor: bool,
 }
 
 pub struct Client {
@@ -104,7 +106,13 @@ impl Client {
         std::mem::replace(&mut self.next_seq_then, self.next_seq) != self.next_seq
     }
 
-    pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
+    /// A `dormant` task has its group, and if it is a load, the task whose place it is to take.
+    pub fn submit(
+        &mut self,
+        submission: Submission,
+        dormant: Option<(DormantGroup, Option<TaskId>)>,
+        scene: &mut Scene,
+    ) -> Vec<Handle> {
         let returns = submission.task.returns();
         let numbers = if submission.task.stream.is_some() { u32::MAX as usize } else { returns };
         let task = TaskId::of_first_output(self.name(numbers));
@@ -116,20 +124,16 @@ impl Client {
             None => Caller::Idle,
         };
         scene.oracle.submitted(task, submission, scene.env);
-        self.send(
-            Request::Submit(
-                Call {
-                    seq: task.seq,
-                    template,
-                    site: SiteId::default(),
-                    args: args(task).into(),
-                    inputs,
-                    carried,
-                },
-                caller,
-            ),
-            scene.env,
-        );
+        let args = args(dormant.and_then(|(_, original)| original).unwrap_or(task)).into();
+        let call = Call { seq: task.seq, template, site: SiteId::default(), args, inputs, carried };
+        let request = match dormant {
+            Some((group, original)) => {
+                scene.oracle.made_dormant(task, group, original);
+                Request::Dormant(DormantRequest::Submit(group, call))
+            }
+            None => Request::Submit(call, caller),
+        };
+        self.send(request, scene.env);
         if scene.env.chance(0.05) {
             self.defined.remove(&template);
             self.send(Request::Undefine(template), scene.env);
@@ -149,6 +153,8 @@ impl Client {
             task.timeout,
         );
         let hash = FxBuildHasher.hash_one((options, self.job.id));
+        let role = task.duty.role();
+        let hash = if role == Role::Task { hash } else { FxBuildHasher.hash_one((hash, role)) };
         let id = TemplateId(task.stream.map_or(hash, |stream| FxBuildHasher.hash_one((hash, stream))).into());
         if self.defined.insert(id) {
             let template = Template {
@@ -160,6 +166,7 @@ impl Client {
                 verify: task.verify,
                 backup: task.backup,
                 timeout: task.timeout,
+                role,
                 ..Template::new(id, FunctionId(id.0 as u64), self.job.clone(), "task")
             };
             self.send(Request::Define(Arc::new(template)), env);
@@ -170,7 +177,7 @@ impl Client {
     /// Makes the object for a hold that the node has been told of.
     pub fn adopt(&self, result: ResultId, was_given: bool, scene: &mut Scene) -> Handle {
         scene.oracle.holds.begin(result, self.id, scene.env.now());
-        Rc::new(Object { result, was_given })
+        Rc::new(Object { result, was_given, is_actor: scene.oracle.is_actors_handle(result) })
     }
 
     /// Unpickles handles without waiting to be listed.

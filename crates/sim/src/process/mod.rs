@@ -3,6 +3,7 @@
 //! A process is a [`Client`] shared by threads. A worker also has a queue of assignments, and runs each as
 //! one more thread.
 
+mod actor;
 mod client;
 mod thread;
 mod worker;
@@ -10,8 +11,11 @@ mod worker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tenure_core::{Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Time, Warning};
+use tenure_core::{
+    ActorReply, Event, Exit, Job, NodeId, OwnerId, Reply, Request, Symptom, TaskId, Time, Warning,
+};
 
+use self::actor::Serving;
 use self::client::Client;
 pub use self::client::args;
 use self::thread::{Progress, Thread};
@@ -66,6 +70,7 @@ pub enum Death {
 pub struct Process {
     pub client: Client,
     worker: Worker,
+    serving: Serving,
     threads: BTreeMap<ThreadId, Thread>,
     threads_started: u32,
     /// It has been sent the signal that will kill it.
@@ -82,6 +87,7 @@ impl Process {
         Self {
             client,
             worker: Worker::default(),
+            serving: Serving::default(),
             threads: BTreeMap::new(),
             threads_started: 0,
             is_deaf: false,
@@ -219,6 +225,16 @@ impl Process {
             Reply::WindUp | Reply::ExitLosses(..) => {
                 unreachable!("no worker here has work to do at its exit")
             }
+            Reply::Actor(ActorReply::Call(invocation)) => {
+                self.serving.calls.push_back(invocation);
+                self.serve(scene)
+            }
+            // No method here is async.
+            Reply::Actor(ActorReply::Cancel(_)) => Ok(()),
+            Reply::Finish if scene.oracle.is_actor(self.client.id) => {
+                self.exit_actor(scene);
+                Ok(())
+            }
             Reply::Finish => {
                 self.is_finishing = true;
                 self.exit_if_finished(scene)
@@ -239,13 +255,14 @@ impl Process {
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }
             | Reply::Stream(request, _)
+            | Reply::Actor(ActorReply::Holder(request, _))
             | Reply::Waited { request, .. }) => {
                 let (&id, thread) = (self.threads.iter_mut().find(|(_, thread)| thread.asked(request)))
                     .ok_or_else(|| violation!(ShellContract, None, "nobody asked for {reply:?}"))?;
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
             }
-            Reply::Warn(Warning::NoRoomForActor { .. }) => unreachable!("no plan has an actor"),
+            Reply::Warn(Warning::NoRoomForActor { .. }) => unreachable!("no actor needs anything"),
             Reply::Warn(Warning::NoAnswer { .. }) => {
                 scene.env.coverage.count("driver: warned that no node answers");
                 Ok(())
@@ -299,7 +316,6 @@ impl Process {
             | Reply::Supplied { .. }
             | Reply::Whereabouts(..)
             | Reply::Provenance(..)
-            | Reply::Actor(_)
             | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }
@@ -314,8 +330,10 @@ impl Process {
         let Some(id) = self.worker.running().filter(|run| run.turn == turn).map(|run| run.thread) else {
             return Ok(());
         };
+        // An actor's constructor may have returned.
+        let Some(thread) = self.threads.get_mut(&id) else { return Ok(()) };
         scene.env.coverage.count("worker: interrupted");
-        self.threads.get_mut(&id).expect("it is running").interrupt(&mut self.client, scene.env);
+        thread.interrupt(&mut self.client, scene.env);
         self.run(id, scene)
     }
 
@@ -345,6 +363,11 @@ impl Process {
                 Progress::Crashed => self.die(Death::Crashed, scene)?,
                 Progress::Forbidden => self.die_leaving_table(Death::Confined, scene)?,
                 Progress::Ended => drop(self.threads.remove(&id)),
+                Progress::Served(room) => {
+                    self.threads.remove(&id);
+                    self.serving.room += room;
+                    self.serve(scene)?;
+                }
                 Progress::FilesChanged => {
                     self.threads.remove(&id);
                     self.worker.await_kill();

@@ -124,7 +124,10 @@ impl Worker {
         scene.oracle.check_runs_once(&call, scene.env)?;
         scene.oracle.check_runs_alone(&call, client.id, scene.env)?;
         scene.oracle.check_not_waited_for(&call)?;
-        let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
+        scene.oracle.check_is_awake(task)?;
+        scene.oracle.check_life_begins(&call, client.id, scene.env)?;
+        let is_as_called =
+            *assignment.args == args(scene.oracle.named_in_args(task)) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(
             self.templates.contains(&assignment.template),

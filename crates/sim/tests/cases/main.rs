@@ -1,6 +1,7 @@
 //! Scripted cases, and a sample of random ones. Every run is under all of the simulator's checks, so a case
 //! asserts only what shows that it reached the situation that it is named for.
 
+mod actors;
 mod allocation;
 mod background;
 mod backups;

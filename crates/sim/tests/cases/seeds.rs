@@ -142,3 +142,11 @@ fn a_runner_lets_go_of_outputs_that_wait_only_for_a_silent_driver() {
 fn two_late_answers_do_not_add_up_to_a_lease() {
     [65001460, 65012706].into_iter().for_each(|seed| drop(passes(&Plan::from_seed(seed))));
 }
+
+#[test]
+fn the_first_seeds_keep_every_promise_with_dormant_tasks() {
+    let reports: Vec<_> = (0..100).map(|seed| passes(&Plan::with_dormant_tasks(seed))).collect();
+    for what in ["dormant: replaced", "dormant: dropped", "dormant: used before its end"] {
+        assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
+    }
+}

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use super::retries::rule;
 use super::state::OwnerState;
-use super::tasks::{Phase, Run, ending};
+use super::tasks::{Phase, Run, ending, starting};
 use super::{Owner, Owners};
 use crate::context::Context;
 use crate::policy::lanes::Ended;
@@ -171,6 +171,15 @@ impl Owner {
             }
         }
         calls
+    }
+
+    pub fn hurry_call(&mut self, call: TaskSeq, rank: Rank, services: &mut Services) {
+        let state = &mut self.state;
+        if state.tasks.phase(call).is_some() && starting::hurry_task(state, call, rank, services) {
+            for input in state.tasks.task(call).needed().to_vec() {
+                starting::hurry(state, input, rank, services);
+            }
+        }
     }
 
     pub fn lift_hold(&mut self, actor: ActorId, retry: AttemptName) {

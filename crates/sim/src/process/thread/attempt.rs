@@ -10,7 +10,7 @@ use tenure_core::{
 use super::row::Row;
 use crate::env::Env;
 use crate::oracle::{Call, Value};
-use crate::plan::{Nature, Task};
+use crate::plan::{Duty, Nature, Task};
 use crate::process::Scene;
 use crate::process::client::Client;
 
@@ -28,6 +28,8 @@ pub struct Attempt {
     /// How many times the task had started before.
     pub earlier_runs: u32,
     pub is_new: bool,
+    /// Set if it is a call of an actor.
+    pub turn: Option<u64>,
     pub loaded_names: bool,
     pub abort: Option<Abort>,
     began: Time,
@@ -45,6 +47,7 @@ impl Attempt {
             id,
             earlier_runs,
             is_new: true,
+            turn: None,
             loaded_names: false,
             abort: None,
             began,
@@ -54,6 +57,10 @@ impl Attempt {
             outputs: Vec::new(),
             exception: None,
         }
+    }
+
+    pub fn duty(&self) -> &Duty {
+        &self.task.duty
     }
 
     pub fn retries_exceptions(&self) -> bool {
@@ -122,7 +129,7 @@ impl Attempt {
 
     /// A worker looks at its job's files after every task. If they have changed, nothing that the task did counts.
     pub fn check_files(&mut self, env: &mut Env) {
-        if env.chance(env.pace.changed_files) {
+        if self.task.duty == Duty::Task && env.chance(env.pace.changed_files) {
             env.coverage.count("worker: found that files had changed");
             (self.abort, self.exception) = (Some(Abort::FilesChanged), None);
         }

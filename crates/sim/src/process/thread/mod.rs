@@ -1,6 +1,8 @@
 //! One thread of a process: an interpreter for [`Step`]s.
 
+mod actors;
 mod attempt;
+mod dormant;
 mod questions;
 mod row;
 mod streams;
@@ -11,7 +13,8 @@ use std::time::Duration;
 
 use tenure_core::timing::STALL_CHECK_EVERY;
 use tenure_core::{
-    Cancellation, Cover, Ending, Event, Extent, Request, RequestId, ResultId, Sealed, TaskId, Time,
+    ActorRequest, Cancellation, Cover, DormantGroup, DormantRequest, Ending, Event, Extent, Request,
+    RequestId, ResultId, Sealed, TaskId, Time,
 };
 
 use self::attempt::{Abort, Attempt};
@@ -23,7 +26,7 @@ use super::{Scene, ThreadId};
 use crate::agenda::Action;
 use crate::env::Env;
 use crate::oracle::{Call, Submission, Value};
-use crate::plan::{Harm, Part, Program, Sickness, Step};
+use crate::plan::{Duty, Harm, Part, Program, Sickness, Step};
 use crate::violation::Checked;
 
 pub enum Progress {
@@ -37,6 +40,8 @@ pub enum Progress {
     Done(Vec<Sealed>),
     /// The task has ended, and its worker waits to be killed.
     FilesChanged,
+    /// An actor's constructor has returned or a call has ended, which makes room for this many calls.
+    Served(u32),
 }
 
 enum Role {
@@ -80,6 +85,7 @@ pub struct Thread {
     round: Round,
     producer: Option<Producer>,
     reader: Option<Reader>,
+    dormant: Option<DormantGroup>,
 }
 
 impl Thread {
@@ -101,6 +107,7 @@ impl Thread {
             round: Round::Due,
             producer: None,
             reader: None,
+            dormant: None,
         }
     }
 
@@ -183,7 +190,7 @@ impl Thread {
     fn stop_waiting(&mut self, client: &mut Client, env: &mut Env) {
         match self.questions.first() {
             None => self.alarm = Alarm::Off,
-            Some((_, Question::Hold(..) | Question::Credit | Question::Items)) => {}
+            Some((_, Question::Hold(..) | Question::Name(_) | Question::Credit | Question::Items)) => {}
             Some(&(request, _)) => {
                 self.alarm = Alarm::Expired;
                 client.send(Request::Expire(request), env);
@@ -251,15 +258,40 @@ impl Thread {
             }
             Step::Sleep(span) => self.set_alarm(Some(span), scene.env),
             Step::Submit { ref task, ref inputs, ref carried } => {
+                if task.duty == Duty::Call {
+                    scene
+                        .oracle
+                        .reached_actor(TaskId::of_first_output(self.row.result(carried[0])?), client.id);
+                }
                 let (inputs, carried) = (self.row.results(inputs), self.row.results(carried));
                 let parent = self.attempt().map(|attempt| attempt.id);
                 let submission = Submission { parent, task: task.clone(), inputs, carried, names_known };
-                let handles = client.submit(submission, scene);
+                let handles = client.submit(submission, self.dormant.map(|group| (group, None)), scene);
                 if let Some(options) = task.stream {
                     self.close_stream(client, scene);
                     self.reader = Some(Reader::new(handles[0].clone(), options));
                 }
-                self.row.extend(handles);
+                match &task.duty {
+                    Duty::Life { name: Some(name), .. } => {
+                        self.ask_for_name(name.clone(), handles.into_iter().next(), client, scene)
+                    }
+                    _ => self.row.extend(handles),
+                }
+            }
+            Step::BeginDormant => self.dormant = Some(DormantGroup(self.next_step as u64)),
+            Step::Wake => {
+                client.send(Request::Dormant(DormantRequest::Wake(self.dormant.take()?)), scene.env)
+            }
+            Step::Replace { every } => {
+                let group = self.dormant.take()?;
+                self.replace(group, every, client, scene)
+            }
+            Step::Find(ref name) => self.ask_for_name(name.clone(), None, client, scene),
+            Step::Kill(pick, how) => {
+                let actor = TaskId::of_first_output(self.row.result(pick)?);
+                scene.oracle.used_actors(client.id, scene.env.now());
+                scene.oracle.asked_to_kill(actor);
+                client.send(Request::Actor(ActorRequest::Kill(actor, how)), scene.env);
             }
             Step::Yield => self.make_item(client, scene),
             Step::Next => self.next_item(client, scene),
@@ -363,6 +395,12 @@ impl Thread {
             }
             Role::Task(attempt) => attempt,
         };
+        if let (&Duty::Life { concurrency, .. }, None) = (attempt.duty(), &attempt.abort) {
+            client.release(self.row.take_all(), scene);
+            client.unpin(std::mem::take(&mut self.views), scene);
+            client.send(Request::Actor(ActorRequest::Serve { concurrency }), scene.env);
+            return Progress::Served(concurrency);
+        }
         if let Some(size) = attempt.make_outputs(&self.row, scene) {
             self.create(size, Question::RoomForOutput, client, scene.env);
             return Progress::Waiting;
@@ -372,6 +410,12 @@ impl Thread {
         client.release(unused, scene);
         client.unpin(std::mem::take(&mut self.views), scene);
         let ending = attempt.end(client, scene);
+        if let Some(turn) = attempt.turn {
+            scene.oracle.call_ended(attempt.id, client.id, &ending, scene.env.now());
+            client.send(Request::Actor(ActorRequest::Done(turn, ending)), scene.env);
+            client.release(returned, scene);
+            return Progress::Served(1);
+        }
         scene.oracle.ended(attempt.id, client.id, &ending, scene.env);
         let progress = match &ending {
             Ending::FilesChanged(_) => Progress::FilesChanged,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
-    Cause, Cover, Extent, Failure, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId,
-    ResultId, SiteId, StoreFull, StreamReply, Time, View,
+    ActorReply, Cause, Cover, Extent, Failure, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request,
+    RequestId, ResultId, SiteId, StoreFull, StreamReply, Time, View,
 };
 
 use super::attempt::Abort;
@@ -39,6 +39,10 @@ pub enum Question {
     Hold(Vec<ResultId>, Cover, Keep, Time),
     /// A round trip, so that the node knows of a result before anybody else can know its name.
     Publish(ResultId),
+    /// With the new actor that claims the name, if any does.
+    Name(Option<Handle>),
+    /// With the handles of the loads.
+    Replace(Vec<Handle>),
     RoomForPut(Rc<Value>),
     /// Whether a `put` that went straight to the disk may return.
     ConfirmPut(Handle, u64),
@@ -230,6 +234,10 @@ impl Thread {
                 self.abort(Abort::NoRoom(StoreFull::for_disk_fault(size)));
             }
             (Question::ConfirmPut(handle, _), Reply::Waited { .. }) => self.row.extend([handle]),
+            (Question::Name(claim), Reply::Actor(ActorReply::Holder(_, holder))) => {
+                self.on_holder(claim, &holder, client, scene)
+            }
+            (Question::Replace(loads), Reply::Waited { .. }) => client.release(loads, scene),
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
                 for &(result, why) in &refused {
@@ -262,7 +270,10 @@ impl Thread {
     }
 
     fn raise(&mut self, failure: &Failure, client: &mut Client) {
-        let is_raised = matches!(failure.cause, Cause::Raised { .. });
+        let is_raised = matches!(
+            failure.cause,
+            Cause::Raised { .. } | Cause::ActorDied(_) | Cause::ActorUnavailable { .. }
+        );
         client.is_disrupted |= failure.is_provisional || !is_raised;
         client.has_met_fault |= !failure.is_provisional && !is_raised && failure.cause != Cause::Cancelled;
         self.abort(Abort::Raised);
@@ -364,6 +375,7 @@ fn request_of(reply: &Reply) -> Option<RequestId> {
         | Reply::Held { request, .. }
         | Reply::Got { request, .. }
         | Reply::Stream(request, _)
+        | Reply::Actor(ActorReply::Holder(request, _))
         | Reply::Waited { request, .. } => Some(request),
         _ => None,
     }

@@ -14,8 +14,14 @@ impl Row {
         self.0.extend(handles.into_iter().map(Some));
     }
 
+    /// Those of the handles that can be read.
     pub fn places(&self) -> impl DoubleEndedIterator<Item = usize> + Clone {
-        (0..self.0.len()).filter(|&place| self.0[place].is_some())
+        self.places_of_kind(false)
+    }
+
+    fn places_of_kind(&self, of_actors: bool) -> impl DoubleEndedIterator<Item = usize> + Clone {
+        (0..self.0.len())
+            .filter(move |&place| self.0[place].as_ref().is_some_and(|it| it.is_actor == of_actors))
     }
 
     pub fn handles(&self, picks: &[Pick]) -> Vec<Handle> {
@@ -40,9 +46,9 @@ impl Row {
     }
 
     fn find(&self, pick: Pick) -> Option<usize> {
-        let first = self.places().next()?;
         match pick {
-            Pick::At(place) => Some(self.places().find(|&it| it >= place % self.0.len()).unwrap_or(first)),
+            Pick::At(place) => self.places().find(|&it| it >= place % self.0.len()).or(self.places().next()),
+            Pick::Actor(after) => self.places_of_kind(true).rev().cycle().nth(after),
             Pick::Recent(after) => self.places().rev().cycle().nth(after),
         }
     }
