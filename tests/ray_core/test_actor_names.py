@@ -48,7 +48,9 @@ NEW_JOB = """
 """
 
 
-def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False, head_restarts=False, loses_disk=False):
+def pass_a_name_on(
+    is_cut, job_runs_on=False, claimant_is_new=False, rejects=False, head_restarts=False, loses_disk=False
+):
     answers = scratch() / "answers"
 
     def keep_asking():

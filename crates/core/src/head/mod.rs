@@ -235,7 +235,7 @@ impl Head {
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         let next_round = next_round.into_iter().chain(self.feeds.next_relay()).min();
         let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
-        for (node, words) in speaks.then(|| self.register.take_unsent()).unwrap_or_default() {
+        for (node, words) in if speaks { self.register.take_unsent() } else { BTreeMap::new() } {
             if let Some(&connection) = self.routes.get(&node).filter(|it| self.listeners.contains_key(it)) {
                 self.send(connection, FromHead::Names(words));
             }

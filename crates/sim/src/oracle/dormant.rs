@@ -10,6 +10,8 @@ use crate::env::Env;
 use crate::violation::{Checked, ensure};
 
 type Group = (OwnerId, DormantGroup);
+/// Each has a result, and the load that is to make it.
+type Pairs = Vec<(Seq, Seq)>;
 
 #[derive(Default)]
 pub(super) struct Dormant {
@@ -18,7 +20,7 @@ pub(super) struct Dormant {
     /// The groups of which some process has read, cancelled or passed on a result.
     used: FxHashSet<Group>,
     /// The `Replace` of each driver's that its node has yet to answer.
-    asked: FxHashMap<(OwnerId, RequestId), (Group, Vec<(Seq, Seq)>)>,
+    asked: FxHashMap<(OwnerId, RequestId), (Group, Pairs)>,
     dropped: FxHashSet<TaskId>,
     /// Each load, with the task whose place it is to take.
     originals: FxHashMap<TaskId, TaskId>,

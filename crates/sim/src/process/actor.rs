@@ -44,7 +44,7 @@ impl Process {
                 inputs.push(value);
             }
         }
-        Ok(Thread::task(*task, &call, inputs, handles, pinned, scene.env.now()).as_call(*turn, is_readable))
+        Ok(Thread::task(*task, &call, inputs, handles, pinned, scene.env.now()).into_call(*turn, is_readable))
     }
 
     /// No handle of it is left.

@@ -10,7 +10,7 @@ use crate::process::client::{Client, Handle};
 
 impl Thread {
     /// A call whose input cannot be read from the disk raises at once.
-    pub fn as_call(mut self, turn: u64, is_readable: bool) -> Self {
+    pub fn into_call(mut self, turn: u64, is_readable: bool) -> Self {
         self.attempt().expect("it is a task").turn = Some(turn);
         if !is_readable {
             self.abort(Abort::Raised);
