@@ -10,7 +10,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use tenure_core::{Event, ProcessId, Reply, Request};
+use tenure_core::{Event, ProcessId, Reply, Request, ResultId};
 
 use crate::Stopped;
 
@@ -20,6 +20,8 @@ const BITE: usize = 512;
 const LONG_BACKLOG: usize = 16 * BITE;
 /// Releases in a row are merged up to this many, since their sender seldom stops to wait.
 const MERGED_RELEASES: usize = 8;
+/// The most postponed releases that one turn takes. It matches the steps in which a poll frees their results.
+const POSTPONED_BITE: usize = tenure_core::work::STEPS_PER_POLL;
 
 /// The driver's side of the channel. It is called on the node's thread, and so must never block.
 pub trait Driver: Send + 'static {
@@ -53,6 +55,12 @@ struct Shared {
 #[derive(Debug, Default)]
 struct Queue {
     requests: VecDeque<Request>,
+    /// How many have left that queue.
+    taken: usize,
+    releases_in_a_row: usize,
+    /// The rest of a flood of releases, each batch with the count of requests that must be taken before it.
+    /// A late release is harmless, so other requests go ahead of these, and the `del` of a long list waits for nothing.
+    postponed: VecDeque<(usize, Vec<ResultId>)>,
     /// Present only while the loop sleeps.
     sleeper: Option<Waker>,
     closed: Option<Stopped>,
@@ -104,6 +112,15 @@ impl Requests {
         queue.sleeper = None;
         let bite = queue.requests.len().min(BITE);
         events.extend(queue.requests.drain(..bite).map(|request| Event::Request(ProcessId::DRIVER, request)));
+        queue.taken += bite;
+        let mut released = 0;
+        while released < POSTPONED_BITE
+            && queue.postponed.front().is_some_and(|&(after, _)| after <= queue.taken)
+        {
+            let (_, results) = queue.postponed.pop_front().expect("it has a first");
+            released += results.len();
+            events.push(Event::Request(ProcessId::DRIVER, Request::Release(results)));
+        }
         if queue.requests.is_empty() {
             queue.requests.shrink_to(2 * LONG_BACKLOG);
         }
@@ -122,7 +139,7 @@ impl Requests {
     /// Has the loop woken as soon as there is a request, which may be now.
     pub(crate) fn wake_when_ready(&self, cx: &Context) {
         let mut queue = self.0.queue.lock();
-        if queue.requests.is_empty() {
+        if queue.requests.is_empty() && queue.postponed.is_empty() {
             queue.sleeper = Some(cx.waker().clone());
         } else {
             drop(queue);
@@ -139,11 +156,24 @@ impl Requests {
 
 impl Queue {
     fn push(&mut self, request: Request) {
+        self.releases_in_a_row =
+            if matches!(request, Request::Release(_)) { self.releases_in_a_row + 1 } else { 0 };
+        let is_flood =
+            !self.postponed.is_empty() || (self.releases_in_a_row > BITE && self.requests.len() >= BITE);
         match (self.requests.back_mut(), request) {
+            (_, Request::Release(results)) if is_flood => self.postpone(results),
             (Some(Request::Release(last)), Request::Release(more)) if last.len() < MERGED_RELEASES => {
                 last.extend(more)
             }
             (_, request) => self.requests.push_back(request),
+        }
+    }
+
+    fn postpone(&mut self, results: Vec<ResultId>) {
+        let after = self.taken + self.requests.len();
+        match self.postponed.back_mut().filter(|(due, batch)| *due == after && batch.len() < POSTPONED_BITE) {
+            Some((_, batch)) => batch.extend(results),
+            None => self.postponed.push_back((after, results)),
         }
     }
 
@@ -182,6 +212,36 @@ mod tests {
             }
             assert_eq!(sender.join().unwrap(), Backlog::Short);
         });
+    }
+
+    #[test]
+    fn a_flood_of_releases_holds_up_nobody_and_passes_no_earlier_request() {
+        let (requests, count) = (flooded(), 100 * LONG_BACKLOG);
+        let owner = tenure_core::OwnerId { node: tenure_core::NodeId(1), process: ProcessId::DRIVER };
+        for seq in 0..count as u64 {
+            requests.send(Request::Release(vec![owner.result(tenure_core::Seq(seq))])).unwrap();
+        }
+        requests.send(Request::Began).unwrap();
+        let (mut stays, mut released, mut released_before_last) = (0, 0, None);
+        while released < count {
+            let mut events = Vec::new();
+            requests.take(&mut events);
+            assert!(!events.is_empty());
+            for event in events {
+                match event {
+                    Event::Request(_, Request::Stay) => stays += 1,
+                    Event::Request(_, Request::Release(results)) => {
+                        assert_eq!(stays, LONG_BACKLOG);
+                        released += results.len();
+                    }
+                    _ => released_before_last = Some(released),
+                }
+            }
+        }
+        assert!(
+            released_before_last.is_some_and(|it| it <= BITE + POSTPONED_BITE),
+            "{released_before_last:?}"
+        );
     }
 
     #[test]

@@ -102,7 +102,7 @@ impl Drop for ObjectRef {
                 cache.remove(self.id());
             }
             let backlog = lease.channel().post(Request::Release(vec![self.id()]));
-            // Other threads' calls would otherwise queue behind the releases of a long list.
+            // A worker's other threads would otherwise queue behind the releases of a long list.
             gil::share_in_destructor(|| lease.channel().wait_if_behind(backlog));
         }
     }
