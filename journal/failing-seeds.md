@@ -35,10 +35,11 @@ Each was replayed on 68729a50. The kinds are model-labelled.
 | 2236 with `--generators` | A restore waited for mirrors at the head of its store's line. | [It waits for 200 ms.](needed-copies.md) |
 | 43004914 | A result waited for its second copy on a node whose disk had taken 19 s over one write. | A store whose line has not moved for 3 s refuses a second copy, so the next node is asked. |
 | 51010665 | A read of a dead owner's handle failed after 10.04 s, against promise 4. The reader's node was behind, and took the owner's last messages, which were 2 s old, as proof of life. | While a node is behind, only the answer to a ping ends a watch. |
+| 51020159 with `--generators` | A generator hung for good. It was cancelled while it waited to hear that its items had been accepted, and its owner no longer answered. | Its own node answers as it is halted. |
 | 51011290 | A value whose spill had failed went on lingering, and so was never parked. That came with the mend of seeds-2, and was found before it landed. | Lingering does not count as use. |
 | 44257 | A new mirror stayed in memory until its owner's `Park` came back. | Its node sends it to the disk at once. |
 
-In these the oracle was wrong about what had happened. No exemption was added, but the conditions of four now match what the guarantees already said.
+In these the oracle was wrong about what had happened. No exemption was added, but each correction passes runs that failed before, so each needs a second reader.
 
 | Seeds | What the oracle missed |
 |---|---|
@@ -47,7 +48,6 @@ In these the oracle was wrong about what had happened. No exemption was added, b
 | 42221 with `--writers` | A cut held up a dead node's last heartbeats, which then made it late. |
 | 66007458 | The task was isolated on its owner's node, where no link shows it (`TaskAwaitsIsolation`). |
 | 42007758 | A pending task held the value, and its last try waited for a restarting node. The check at rest assumed that no such task is pending (`NodeFailedTasks`). |
-| 2601 with `--generators`, and K35 | The task had been on a node behind a cut until a moment before. The oracle looked only at its latest node (`TaskAwaitsNode`). |
 | 43000366, 43000505, 51002061 with `--small-drivers` | An input had lost both copies. The oracle took freed bytes, or another owner's copy under another name, for that input. |
 | 51011049 with `--small-drivers` | A pending task whose handle had been dropped held its input, while it waited for a lost node to come back with a copy. The check at rest took it for no reference. |
 | 51002027 with `--small-drivers` | The node that had room for a copy had joined 0.35 s before. |
@@ -56,6 +56,9 @@ The two corrections that [the review](review-of-the-core.md) found too broad are
 
 42015683, 42016060, 43000557, 43000759 and 80651 pass, and were not traced to the end, so their timing may be all that has changed.
 65008736 and 42001129 still fail. In each a task brings down one node, and is blamed for three more that died under it. That is L8.
+2601 with `--generators` still fails. Its task left a node behind a cut, and was checked while it tried two dead ones. The oracle was made to look at the nodes that a task had just left,
+and that was undone, since it is the wider exemption that was refused for [K35](bugs/K35-handed-back-as-a-cut-heals.md).
+51020115 fails too: a node with two leaking workers gave no alarm for 200 ms. That was not traced to the end.
 
 ## Still failing at 01d2fc6b
 

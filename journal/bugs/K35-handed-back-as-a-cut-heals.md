@@ -1,4 +1,4 @@
-# K35: a task that had just been handed back counted as starved (mended)
+# K35: a task that had just been handed back counted as starved (open)
 
 No value was wrong.
 

@@ -271,9 +271,6 @@ fn leftovers<'a>(world: &'a World) -> impl Iterator<Item = (NodeId, String)> + u
 fn explain(violation: &Violation, world: &World) -> Vec<String> {
     let mut lines: Vec<_> = leftovers(world).map(|(_, mess)| mess).collect();
     for machine in world.machines.running() {
-        if std::env::var("DUMP").is_ok() {
-            lines.push(format!("DUMP {:?} {:#?}", machine.id, machine.core));
-        } // TEMP
         let known = violation.result.iter().flat_map(|&result| machine.core.explain(result));
         lines.extend(known.map(|line| format!("{:?}: {line}", machine.id)));
     }

@@ -69,7 +69,7 @@ impl Producer {
     }
 
     /// Answers the worker's question and ends its wait, as far as those are due.
-    fn review(&mut self, cx: &mut Context) {
+    pub(super) fn review(&mut self, cx: &mut Context) {
         let credit = match self.cut_short {
             Some(_) => Credit { accepted: u32::MAX, limit: 0, is_final: !self.is_cancelled },
             None => {

@@ -354,16 +354,7 @@ impl Oracle {
         let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
         let sources: Vec<_> = machines.running().filter(has_input).map(|machine| machine.id).collect();
         let lenders = self.lenders(call);
-        let sent = &call.attempts.borrow().sent;
-        let left_lately = sent.windows(2).filter(|pair| pair[1].at > since).map(|pair| pair[0].to);
-        let nodes: Vec<_> = sources
-            .iter()
-            .chain(&runners)
-            .chain(&lenders)
-            .copied()
-            .chain(left_lately)
-            .chain([idle])
-            .collect();
+        let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let was_tried = call.runners.borrow().contains(&idle);

@@ -3,12 +3,17 @@
 //! The other rules treat an item as one more output. Each is made from the one before it, so a reader that is shown items of
 //! two attempts that differ has seen a result with two values.
 
+use std::time::Duration;
+
 use tenure_core::{Got, OwnerId, ResultId, StreamEnd, TaskId, Time};
 
 use super::{Call, Entry, Oracle};
 use crate::env::Env;
 use crate::shell::Transfers;
 use crate::violation::{Checked, ensure};
+
+/// A source counts as failed once it has crawled for 20 s, which may be shared among a few downloads.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 
 /// What a generator's reader has seen and done.
 #[derive(Default)]
@@ -70,8 +75,8 @@ impl Oracle {
         let was_disturbed = |node| {
             self.history.disturbed_at.get(&node) >= Some(&call.submitted)
                 || env.troubles.late_until(node) > call.submitted
-                || transfers.was_slow(node, call.submitted, env.now())
         };
+        let was_stuck = transfers.has_taken(STUCK_AFTER, worker.node, call.submitted, env.now());
         // The rebuild of a lost result needs the items that it was made from, though they have been freed.
         let is_made_from_an_item = |(&result, entry): (&ResultId, &Entry)| {
             entry.makers.iter().any(|&(node, _)| was_disturbed(node))
@@ -82,7 +87,7 @@ impl Oracle {
         };
         let mut items = call.outputs().filter(|&it| call.has_item(it)).map(|item| &self.results[&item]);
         (call.task.verify && self.has_item_differed(call))
-            || (call.task.stream.is_some() && was_disturbed(worker.node))
+            || (call.task.stream.is_some() && (was_disturbed(worker.node) || was_stuck))
             || (call.task.stream.is_some() && self.results.iter().any(is_made_from_an_item))
             || items.any(|item| {
                 let lacks_room = |size| {

@@ -112,7 +112,11 @@ impl Transfers {
 
     /// Whether a download from this node has taken more than a hiccup since then.
     pub fn was_slow(&self, source: NodeId, since: Time, now: Time) -> bool {
-        self.since(since).any(|it| it.from == source && it.ended.unwrap_or(now) - it.began >= HICCUP)
+        self.has_taken(HICCUP, source, since, now)
+    }
+
+    pub fn has_taken(&self, span: Duration, source: NodeId, since: Time, now: Time) -> bool {
+        self.since(since).any(|it| it.from == source && it.ended.unwrap_or(now) - it.began >= span)
     }
 
     /// The last part of each download that had not ended by then.

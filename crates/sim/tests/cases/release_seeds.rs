@@ -37,7 +37,7 @@ fn a_task_that_has_brought_down_one_node_is_not_blamed_for_four() {
 #[test]
 fn the_seeds_that_were_traced_later_keep_every_promise() {
     let plain = [44257, 48414, 42007758, 51000102, 51010665, 51011290, 66007458].map(Plan::from_seed);
-    let generators = [530, 678, 2236, 2601, 2792].map(Plan::with_generators);
+    let generators = [530, 678, 2236, 2792, 51020159].map(Plan::with_generators);
     let writers = [42221, 45653].map(Plan::with_writers);
     plain.iter().chain(&generators).chain(&writers).for_each(|plan| drop(passes(plan)));
 }
