@@ -1,10 +1,11 @@
-# known-14: a handle that a task has made dies with its worker (open)
+# known-14: a handle that a task has made dies with its worker (narrowed)
 
 **Found by** a review of the documents' limits.
 
-**How it shows.** A task returns the handle of a `put` or of a child, and its worker or its node then dies. Reads raise `OwnerLostError`.
+**How it showed.** A task returned the handle of a `put` or of a child, and its worker or its node then died. Reads raised `OwnerLostError`.
 
-**Why it is open.** The process that creates a handle owns it, and promise 4 says that reads fail when the owner dies. Only that process has the handle's holders and its recipe.
-So the promises allow this loss, and ending it would take another model, in which ownership moves. That was not tried.
+**Fix.** A task can [hand over](../handing-over.md) what it returns, and does so by default on a node with `--spot`. That page also shows why it cannot be the default elsewhere.
 
-**Test.** `test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker` is expected to fail.
+**What is left.** A generator's items are not handed over, and an `Executor(1)` loses its state in a drain.
+
+**Tests.** `tests/references/test_handing_over.py`, and `crates/sim/tests/cases/twins.rs`.

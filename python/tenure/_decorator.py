@@ -99,6 +99,8 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
         verify: Whether a rebuilt result must equal the one that was handed out (`True`).
         keep: With `True` each result has a second copy before it is ready. With `False` you vouch that a
             rebuild gives the same value. By default, results that might be rebuilt differently are kept.
+        hand_over: With `True` the handles that it makes and returns become its caller's, and so outlive its
+            worker. By default it does if its parent or its job does, or its node has `--spot`.
         backup: By default a confined second attempt races one that is late on a slow node, and one that
             hangs is started again. With `True` the race may start on any node. `False` turns both off.
         timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.

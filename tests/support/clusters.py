@@ -17,6 +17,9 @@ from support.trace import eventually
 # Tasks with these options run on whichever node offers a model, so that a rebuild can move.
 ON_MODEL = {"resources": {"model": 1}}
 
+# A node that is added with these options is started with `--spot`.
+SPOT = {"prefix": ("sh", "-c", 'exec "$@" --spot', "sh")}
+
 # A node may have its log turned down, so the wait for a line in it is short.
 LOG_PATIENCE_S = 2
 

@@ -248,6 +248,9 @@ pub(crate) struct Node {
     /// The data centre or zone that this machine is in [default: none]
     #[arg(long, value_name = "NAME", env = "TENURE_SITE")]
     pub(crate) site: Option<String>,
+    /// This machine may be taken away at any time: its tasks hand the handles that they return to their callers
+    #[arg(long)]
+    pub(crate) spot: bool,
     /// Where to spill results [default: a temporary folder]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,

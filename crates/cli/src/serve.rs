@@ -75,6 +75,7 @@ pub(crate) fn node(
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
         site: arguments.site.clone().unwrap_or_default(),
+        is_spot: arguments.spot,
         dir: arguments.dir.clone(),
         cpus: arguments.cpus,
         resources: resources.clone(),

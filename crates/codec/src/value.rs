@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tenure_core::{ALIGNMENT_BYTES, Refusal, ResultId};
+use tenure_core::{ALIGNMENT_BYTES, Refusal, Renames, ResultId};
 
 use crate::Malformed;
 
@@ -22,6 +22,16 @@ pub enum Mention {
 }
 
 impl Mention {
+    /// Puts twins in place of the handles that have been handed over since these were written.
+    pub fn rename_all(mut mentions: Vec<Self>, renames: &Renames) -> Vec<Self> {
+        for mention in &mut mentions {
+            if let Self::Live(id) = mention {
+                *id = renames.apply(*id);
+            }
+        }
+        mentions
+    }
+
     pub fn live(self) -> Option<ResultId> {
         match self {
             Self::Live(id) => Some(id),

@@ -10,6 +10,7 @@ pub(crate) fn at_ms(millis: u64) -> Time {
 
 pub(crate) fn profile(cpus: u64) -> Arc<Profile> {
     Arc::new(Profile {
+        is_spot: false,
         resources: Resources::cpus(cpus),
         hostname: String::new(),
         pid: 0,

@@ -8,7 +8,7 @@ use crate::borrows::Borrows;
 use crate::context::Context;
 use crate::store::Store;
 use crate::work::count_visit;
-use crate::{Extent, Map, ProcessId, ResultId, ResultKind, Seq, Set, Sizes, Template, TemplateId};
+use crate::{Extent, Map, ProcessId, ResultId, Seq, Set, Sizes, Template, TemplateId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Processes {
@@ -113,7 +113,7 @@ impl Numbers {
     /// Marks so many as used, and returns whether they were all free.
     pub fn take(&mut self, Seq(first): Seq, count: u32) -> bool {
         let end = first.saturating_add(count.into());
-        if first >= self.next && end <= ResultKind::CAPACITY {
+        if first >= self.next && end <= Seq::FIRST_TWIN.0 {
             self.note_gap(self.next, first);
             self.next = end;
             return true;

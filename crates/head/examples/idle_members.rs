@@ -83,8 +83,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 async fn attend(node: NodeId, head: SocketAddr, credentials: Credentials) {
     let (hostname, pid, program, started, has_driver, platform, store_bytes, site) = Default::default();
     let resources = Resources::cpus(32);
-    let profile =
-        Profile { hostname, pid, program, started, has_driver, platform, resources, store_bytes, site };
+    let profile = Profile {
+        hostname,
+        pid,
+        program,
+        started,
+        has_driver,
+        platform,
+        resources,
+        store_bytes,
+        site,
+        is_spot: false,
+    };
     // The head dials only a member that has no connection, and would then reach itself.
     let peer = Peer { incarnation: Incarnation { node, number: 0, term: TermId(1) }, address: head };
     let me = Member { peer, profile: Some(profile.into()), verdict: None };

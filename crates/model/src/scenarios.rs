@@ -265,6 +265,7 @@ impl Scenario {
             has_driver,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources,
             store_bytes: 1 << 20,
         }

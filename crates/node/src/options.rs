@@ -31,6 +31,8 @@ pub struct NodeOptions {
     pub port: u16,
     /// The data centre or zone that it is in. By default it is empty.
     pub site: String,
+    /// Its machine may be taken away at any time.
+    pub is_spot: bool,
     /// By default a new folder in the temporary one.
     pub dir: Option<PathBuf>,
     /// By default as many as this process may use. A node with none, and no other resources, runs no tasks.
@@ -66,6 +68,7 @@ impl NodeOptions {
             host: None,
             port: 0,
             site: String::new(),
+            is_spot: false,
             dir: None,
             cpus: None,
             resources: BTreeMap::new(),
@@ -99,6 +102,7 @@ impl NodeOptions {
             store_bytes,
             platform: self.platform.clone(),
             site: self.site.as_str().into(),
+            is_spot: self.is_spot,
         })
     }
 

@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
-use tenure_core::{Blob, INPUTS_LIMIT, ResultId};
+use tenure_core::{Blob, INPUTS_LIMIT, Renames, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
@@ -112,13 +112,14 @@ pub struct Decoded<'py> {
 pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
-    args: &[u8],
+    (args, renames): (&[u8], &Renames),
     mut inputs: Vec<Source>,
     deferred_from: Option<u32>,
     before_inputs: impl FnOnce() -> PyResult<()>,
 ) -> PyResult<Decoded<'py>> {
     let Arguments { slots, keywords, mentions, rest, .. } =
         Arguments::read(args, inputs.len()).map_err(errors::malformed)?;
+    let mentions = Mention::rename_all(mentions, renames);
     let rest = match rest {
         Rest::Empty => None,
         Rest::Inline(blob) => Some(Source::inline(blob)),

@@ -96,7 +96,7 @@ impl Client {
 #[pymethods]
 impl Client {
     #[staticmethod]
-    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, account, priority, weight, setup, environment))]
+    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, account, priority, weight, setup, environment, hand_over))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn start_driver(
         py: Python<'_>,
@@ -111,6 +111,7 @@ impl Client {
         weight: f64,
         setup: &[u8],
         environment: &str,
+        hand_over: Option<bool>,
     ) -> PyResult<Self> {
         let options = driver::Options {
             address,
@@ -124,6 +125,7 @@ impl Client {
             weight,
             setup,
             environment,
+            hand_over,
         };
         let (session, embedded) = driver::start(py, options)?;
         Ok(Self {

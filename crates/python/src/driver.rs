@@ -43,6 +43,7 @@ pub struct Options<'a> {
     pub weight: f64,
     pub setup: &'a [u8],
     pub environment: &'a str,
+    pub hand_over: Option<bool>,
 }
 
 /// Dropping it stops both, except in a forked child, which has neither.
@@ -132,6 +133,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         weight: to_units(options.weight),
         setup: options.setup.into(),
         environment: options.environment.into(),
+        hand_over: options.hand_over,
     });
     let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(mailbox));

@@ -112,22 +112,26 @@ impl Session {
     /// unreadable. The node has then been told of each, and will check it before it gives it out again.
     pub fn sources(&self, py: Python<'_>, views: Vec<View>) -> PyResult<Option<Vec<Source>>> {
         let (wanted, loaded) = (views.len(), self.load(py, &views));
-        let source = |view| match view {
-            View::Inline(blob) => Some(Source::inline(blob)),
-            View::Mapped(extent) => Some(Source::pinned(extent, &self.arena, &self.channel)),
-            View::Spilled(spilled) => loaded.as_ref().ok()?.get(&spilled.0).cloned().map(Source::loaded),
-        };
+        let source = |view| self.source(view, loaded.as_ref().ok());
         let mut sources = Vec::with_capacity(wanted);
         sources.extend(views.into_iter().inspect(|_| crate::gil::share(py)).filter_map(source));
         loaded?;
         Ok((sources.len() == wanted).then_some(sources))
     }
 
+    fn source(&self, view: View, loaded: Option<&HashMap<CopyId, Arc<Loaded>>>) -> Option<Source> {
+        match view {
+            View::Inline(blob) => Some(Source::inline(blob)),
+            View::Mapped(extent) => Some(Source::pinned(extent, &self.arena, &self.channel)),
+            View::Spilled(spilled) => loaded?.get(&spilled.0).cloned().map(Source::loaded),
+            View::Renamed(renamed) => Some(self.source(renamed.0.into(), loaded)?.renamed(&renamed.1)),
+        }
+    }
+
     /// Loads each value that is on disk once. Ends their pins, since nothing refers to the disk afterwards.
     fn load(&self, py: Python<'_>, views: &[View]) -> io::Result<HashMap<CopyId, Arc<Loaded>>> {
-        let spilled = |view: &View| if let View::Spilled(spilled) = view { Some(**spilled) } else { None };
         let (mut copies, mut seen): (Vec<_>, _) =
-            (views.iter().filter_map(spilled).collect(), HashSet::new());
+            (views.iter().filter_map(View::spilled).collect(), HashSet::new());
         if copies.is_empty() {
             return Ok(HashMap::new());
         }

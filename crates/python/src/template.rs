@@ -114,6 +114,7 @@ pub struct Options<'py> {
     variables: BTreeMap<String, String>,
     verify: bool,
     keep: Option<bool>,
+    hand_over: Option<bool>,
     backup: Option<bool>,
     timeout: Option<f64>,
     group: Option<(u64, bool)>,
@@ -215,6 +216,8 @@ impl Template {
                 role => tenure_core::Role::Actor { is_named: role == "named actor" },
             },
             timeout: options.timeout.map(Duration::from_secs_f64),
+            hand_over: options.hand_over,
+            renames: Default::default(),
         };
         template.id =
             TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));

@@ -60,6 +60,9 @@ struct Kind {
     /// Have the drivers submit some of their tasks dormant.
     #[arg(long)]
     dormant: bool,
+    /// Have tasks hand over the handles that they return.
+    #[arg(long)]
+    twins: bool,
 }
 
 impl Kind {
@@ -72,6 +75,7 @@ impl Kind {
             Self { generators: true, .. } => Plan::with_generators,
             Self { actors: true, .. } => Plan::with_actors,
             Self { dormant: true, .. } => Plan::with_dormant_tasks,
+            Self { twins: true, .. } => Plan::with_twins,
             _ => Plan::from_seed,
         }
     }

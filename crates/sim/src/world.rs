@@ -283,6 +283,7 @@ impl<'plan> World<'plan> {
     fn poll(&mut self, node: NodeId) -> Checked {
         let mut effects = std::mem::take(&mut self.effects);
         let kills = running(&mut self.machines, node).poll(&mut effects, &mut self.env);
+        self.oracle.note_twins(&running(&mut self.machines, node).core, &mut self.env);
         for effect in effects.drain(..) {
             if let Some(story) = &mut self.env.story {
                 story.effect(self.env.agenda.now(), node, &effect);
@@ -345,7 +346,9 @@ impl<'plan> World<'plan> {
             Effect::Continue(_) => {}     // A simulated freeze ends by itself.
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
-            Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,
+            Effect::Write(extent, blob) => {
+                machine.store.fill(extent, Bytes::Value(oracle.written(node, blob)?))?
+            }
             Effect::Read(copy, extent) => machine.read(copy, extent, env, oracle)?,
             Effect::Commit(_) => {}
             Effect::Trim(extent) => machine.store.trim(extent)?,

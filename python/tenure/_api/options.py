@@ -30,6 +30,7 @@ class TaskOptions(TypedDict, total=False):
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | None
     verify: bool | None
     keep: bool | None
+    hand_over: bool | None
     backup: bool | None
     timeout: float | None
     backpressure: int | None
@@ -68,6 +69,7 @@ class Options(NamedTuple):
     scheduling_strategy: str | NodeAffinitySchedulingStrategy = "DEFAULT"
     verify: bool = True
     keep: bool | None = None
+    hand_over: bool | None = None
     backup: bool | None = None
     timeout: float | None = None
     backpressure: int | None = None
@@ -245,6 +247,7 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "scheduling_strategy": _strategy,
     "verify": _instance_of(bool),
     "keep": _instance_of(bool),
+    "hand_over": _instance_of(bool),
     "backup": _instance_of(bool),
     "timeout": _time_limit,
     "backpressure": whole_number(1, 2**32 - 1),

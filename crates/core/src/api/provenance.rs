@@ -22,3 +22,16 @@ pub struct PastCall {
     pub handles: Box<[ResultId]>,
     pub inputs: u32,
 }
+
+/// What a node knows of a result that has been handed over to one of its processes. It is for the simulator.
+#[derive(Clone, Copy, Debug)]
+pub struct TwinView<'a> {
+    pub twin: ResultId,
+    /// Its original, and those that this one was waiting for in turn.
+    pub originals: &'a [ResultId],
+    pub task: crate::TaskId,
+    /// The task whose output it first came in.
+    pub parent: crate::TaskId,
+    /// Its task's inputs and carried handles, if it has a recipe.
+    pub handles: Option<(&'a [ResultId], &'a [ResultId])>,
+}

@@ -153,7 +153,7 @@ impl Borrows {
         let is_ready = match &answer {
             Answer::Refused(_) => false,
             Answer::Failed(failure) => !failure.is_provisional,
-            Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => true,
+            Answer::Finished | Answer::Inline(..) | Answer::Stored(_) => true,
         };
         if let Some(loan) = self.loan_mut(result).filter(|_| is_ready) {
             loan.unclaimed = Some(Box::new(answer));

@@ -79,6 +79,7 @@ impl Node {
                 require(item.task.owner.node == self.services.cx.me.node, "an item of another node's task")
             }
             Message::Actor(message) => self.admit_actor_message(from, message),
+            Message::Twin(message) => self.admit_twin_message(from, message),
             Message::OwnerGone(owner) => is_senders(*owner),
             Message::Want(wanter, _) => is_senders(wanter.worker),
             Message::Supply(Wanter { worker, .. }, _) => {

@@ -297,7 +297,7 @@ impl Node {
         self.services.placement.expect_back(node, &self.services.cx);
         self.services.placement.on_verdict(dead, &mut self.services.cx);
         self.part_from(node, departure);
-        self.owners.on_copies_lost(node);
+        self.owners.on_copies_lost(node, &mut self.services);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
         cx.effects.push(Effect::Forget(dead.peer.incarnation));
         store.on_verdict(node, departure != Departure::Final, cx);
@@ -323,7 +323,7 @@ impl Node {
         self.owners.on_cleared();
         self.route_signals();
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
-            driver.on_reborn(self.services.cx.now);
+            driver.on_reborn(&mut self.services);
             self.parking.on_own_absence(self.services.cx.now);
         }
 

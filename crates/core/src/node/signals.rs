@@ -47,6 +47,7 @@ impl Node {
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
+                Signal::Twinned(task, twins) => self.on_twinned(task, twins),
                 Signal::CancelBranches(task, how) => {
                     services.placement.order_children(task, ChildOrder::Cancel(how), &mut services.cx)
                 }
@@ -138,6 +139,9 @@ impl Node {
                 Ok(extent) => services.cx.effects.push(Effect::Read(copy, extent)),
                 Err(_) => self.on_pack_read(copy, None),
             },
+            Taker::Twin { question, original, twin, job } => {
+                self.duplicate(question, (original, twin), job, extent)
+            }
             Taker::Borrower | Taker::Nobody => services.store.unpin_if_acquired(extent),
         }
     }

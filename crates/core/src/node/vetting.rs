@@ -128,7 +128,9 @@ impl Node {
         results: impl IntoIterator<Item = &'a ResultId>,
     ) -> Result<(), Violation> {
         let numbers = &self.services.processes.account(worker.process).numbers;
-        let is_made = |result: &ResultId| result.owner != worker || numbers.is_used(result.seq);
+        let twins = Seq::FIRST_TWIN..self.owners.get(worker).expect("it is alive").next_twin();
+        let is_made =
+            |it: &ResultId| it.owner != worker || numbers.is_used(it.seq) || twins.contains(&it.seq);
         require(results.into_iter().all(is_made), "a handle of its own that it has not made")
     }
 }

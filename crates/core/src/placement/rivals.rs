@@ -44,6 +44,8 @@ pub(super) struct Rivals {
     confined: BTreeMap<Key, NodeId>,
     /// The calls that each has left and that have yet to start, with their actors, and when they were last reported.
     unstarted_calls: BTreeMap<Key, BTreeMap<(ActorId, TaskId), Time>>,
+    /// The twins whose originals may be running. Those are another owner's attempts, of which nothing else is known here.
+    with_originals: BTreeSet<TaskId>,
     /// How far this tick's look at those has got.
     cursor: Option<Bound<Key>>,
     /// The tasks to look at again, since they or their rivals have changed.
@@ -136,7 +138,7 @@ impl Rivals {
     }
 
     pub fn len(&self) -> usize {
-        self.all.len() + self.confined.len()
+        self.all.len() + self.confined.len() + self.with_originals.len()
     }
 }
 
@@ -300,6 +302,16 @@ impl Placement {
         }
     }
 
+    /// The task is a twin, and its original may be running. Returns whether that is news.
+    pub fn add_original(&mut self, twin: TaskId) -> bool {
+        self.rivals.with_originals.insert(twin)
+    }
+
+    pub fn remove_original(&mut self, twin: TaskId) {
+        self.rivals.with_originals.remove(&twin);
+        self.rivals.changed.push_back(twin);
+    }
+
     /// Passes an order to the children of the task's attempts that have ended.
     pub fn order_children(&mut self, task: TaskId, order: ChildOrder, cx: &mut Context) {
         for (&(_, attempt), rival) in self.rivals.all.range_mut(of_task(task)) {
@@ -360,6 +372,9 @@ impl Placement {
 
     /// Frees the descendants of a confined attempt that has outlasted its rivals. The task's own parent must not be confined.
     pub fn end_confinement_if_alone(&mut self, task: TaskId, cx: &mut Context) {
+        if self.rivals.with_originals.contains(&task) {
+            return;
+        }
         let confined = self.rivals.confined.range(of_task(task)).map(|(&key, &runner)| (key, runner));
         for (key, runner) in confined.collect::<SmallVec<[_; 2]>>() {
             if self.rivals.of(task).iter().all(|&(other, it)| other == key || it.state == State::Counted) {
@@ -589,6 +604,7 @@ impl Placement {
     /// Whether a new attempt of the task might overlap another, or another's descendants.
     pub fn has_rivals(&self, task: TaskId) -> bool {
         self.rivals.all.range(of_task(task)).any(|(_, rival)| rival.state != State::Counted)
+            || self.rivals.with_originals.contains(&task)
     }
 
     /// Whether no word of any of the task's rivals is to be expected soon.

@@ -91,7 +91,7 @@ impl Closing {
                     services.locator.withdraw(result, Need::Finished, Asker::TimeLimit(item));
                 }
             }
-            (Progress::Fetching(_) | Progress::Ready(None), _) => {}
+            (Progress::Fetching(..) | Progress::Ready(None), _) => {}
         }
     }
 }

@@ -29,7 +29,7 @@ use crate::store::Store;
 use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
-    Refusal, Reply, ResultId, Set, Sizes, Time, View,
+    Refusal, Renames, Reply, ResultId, Set, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -124,7 +124,7 @@ enum Progress {
         /// Its task is known to have finished, so the value is only being found or rebuilt.
         has_finished: bool,
     },
-    Fetching(Checksum),
+    Fetching(Checksum, Renames),
     /// A `wait` keeps no view.
     Ready(Option<View>),
 }
@@ -253,7 +253,7 @@ impl Reads {
     pub fn has_finished(&self, id: ReadId) -> Option<bool> {
         let read = self.open.get(&id).filter(|read| !read.items.is_empty())?;
         let on_their_way = read.items.iter().filter(|(_, progress)| {
-            matches!(progress, Progress::Locating { has_finished: true } | Progress::Fetching(_))
+            matches!(progress, Progress::Locating { has_finished: true } | Progress::Fetching(..))
         });
         Some(read.short > 0 && on_their_way.take(read.short).count() == read.short)
     }
@@ -261,7 +261,8 @@ impl Reads {
     /// Whether a read needs a value that is not being fetched. If it [`has_finished`](Self::has_finished), that one is lost or out of reach.
     pub fn lacks_source(&self, id: ReadId) -> bool {
         self.open.get(&id).is_some_and(|read| {
-            let fetched = read.items.iter().filter(|(_, progress)| matches!(progress, Progress::Fetching(_)));
+            let fetched =
+                read.items.iter().filter(|(_, progress)| matches!(progress, Progress::Fetching(..)));
             fetched.take(read.short).count() < read.short
         })
     }
@@ -270,7 +271,7 @@ impl Reads {
     pub fn progressed(&self, id: ReadId, store: &Store) -> Option<Time> {
         let read = self.open.get(&id)?;
         let downloads = read.items.iter().filter_map(|&(result, ref progress)| match *progress {
-            Progress::Fetching(checksum) => store.progressed(CopyId { result, checksum }),
+            Progress::Fetching(checksum, _) => store.progressed(CopyId { result, checksum }),
             Progress::Locating { .. } | Progress::Ready(_) => None,
         });
         downloads.chain([read.progressed]).max()
@@ -637,11 +638,11 @@ impl Read {
         let (result, progress) = &mut self.items[item.index as usize];
         let outcome = match answer {
             Answer::Finished => Ok(None),
-            Answer::Inline(bytes) => Ok(Some(View::Inline(bytes))),
+            Answer::Inline(bytes, renames) => Ok(Some(View::Inline(bytes).renamed(&renames))),
             Answer::Failed(failure) => Err(failure),
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
-                *progress = Progress::Fetching(location.copy.checksum);
+                *progress = Progress::Fetching(location.copy.checksum, location.renames.clone());
                 self.unfixed.extend((self.mode != ReadMode::Get).then_some(item.index));
                 let has_turn = self.fetching < self.fetch_limit && self.unfetched.is_empty();
                 return if has_turn {
@@ -687,12 +688,12 @@ impl Read {
         services: &mut Services,
     ) -> Result<(), Arc<Failure>> {
         let (result, progress) = &mut self.items[item.index as usize];
-        let &mut Progress::Fetching(checksum) = progress else {
+        let &mut Progress::Fetching(checksum, ref renames) = progress else {
             unreachable!("{result:?} was not being fetched")
         };
         let outcome = match extent {
             Ok(extent) if self.mode == ReadMode::Get => {
-                Ok(Some(View::of(CopyId { result: *result, checksum }, extent)))
+                Ok(Some(View::of(CopyId { result: *result, checksum }, extent).renamed(renames)))
             }
             Ok(extent) => {
                 services.store.unpin(extent);

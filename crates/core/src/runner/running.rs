@@ -62,8 +62,14 @@ impl Runner {
         let Some(parent) = worker.running() else { return (1, None) };
         let (is_actor, calls) = (worker.is_actor, self.rank_of_calls(process));
         let origin = is_actor.then(|| self.origin_of_calls(parent, cx)).flatten();
-        let parent = &self.slots.slot(parent).attempt;
+        let parent = self.slots.slot(parent);
+        // Its job's default reaches its children by itself.
+        let hands_over = parent.hand_over() == Some(true) && parent.template.job.hand_over != Some(true);
+        let parent = &parent.attempt;
         let mut ancestry = ancestry_of_child(parent, caller, cx.me.node);
+        if hands_over != ancestry.as_ref().is_some_and(|it| it.hands_over) {
+            Arc::make_mut(ancestry.get_or_insert_default()).hands_over = hands_over;
+        }
         // What an actor submits has no parent, but its calls must not run among those of the actor's next epoch.
         if let Some(CallOrigin { attempts, indirect, fences }) = origin {
             let ancestry = Arc::make_mut(ancestry.get_or_insert_default());

@@ -410,9 +410,12 @@ impl Copies {
         let mut chances = SECOND_CHANCES;
         loop {
             let (_, &id) = self.lines.line(job, kind)?.first_key_value()?;
-            let copy = find(&mut self.by_owner, id).expect("a copy leaves its line when it goes");
+            let extent = self.get(id).expect("a copy leaves its line when it goes").extent;
+            let is_in_use =
+                extents.is_in_use(extent, |it| self.get(it).is_some_and(|it| it.extent == extent));
+            let copy = find(&mut self.by_owner, id).expect("it was just found");
             self.lines.leave(copy);
-            if extents.pins(copy.extent) > 1 {
+            if is_in_use {
                 extents.set_aside(id, copy.extent);
             } else if copy.extent.is_on_disk() || !std::mem::take(&mut copy.is_hot) || chances == 0 {
                 return Some(id);

@@ -21,6 +21,8 @@ pub(super) struct Extents {
     in_memory: u64,
     /// By offset, the copies that could not be evicted because something else has a pin on their extent.
     set_aside: Map<u64, SmallVec<[CopyId; 1]>>,
+    /// By offset, the copies that have ever shared an extent.
+    shared: Map<u64, SmallVec<[CopyId; 2]>>,
     /// Those whose other pins have since ended.
     released: Vec<CopyId>,
 }
@@ -33,6 +35,7 @@ impl Extents {
             pins: BTreeMap::new(),
             in_memory: 0,
             set_aside: Map::default(),
+            shared: Map::default(),
             released: Vec::new(),
         }
     }
@@ -63,13 +66,16 @@ impl Extents {
     pub fn unpin(&mut self, extent: Extent) {
         let pins = self.pins.get_mut(&extent.offset).expect("only a pin is ended");
         *pins -= 1;
-        if *pins == 1 && !self.set_aside.is_empty() {
+        if !self.set_aside.is_empty() && (*pins == 1 || self.shared.contains_key(&extent.offset)) {
             self.released.extend(self.set_aside.remove(&extent.offset).into_iter().flatten());
         }
         if *pins > 0 {
             return;
         }
         self.pins.remove(&extent.offset);
+        if !self.shared.is_empty() {
+            self.shared.remove(&extent.offset);
+        }
         if extent.is_on_disk() {
             self.disk.free(extent);
         } else {
@@ -86,6 +92,20 @@ impl Extents {
         }
         self.pins.remove(&extent.offset);
         cx.effects.extend(self.disk.free_cold(extent).map(|blocks| Effect::Disk(DiskOp::Trim(blocks))));
+    }
+
+    /// Each of these copies has a pin on the extent, which must not keep the other from being evicted.
+    pub fn share(&mut self, extent: Extent, copies: [CopyId; 2]) {
+        let sharers = self.shared.entry(extent.offset).or_default();
+        let new = copies.into_iter().filter(|copy| !sharers.contains(copy)).collect::<SmallVec<[_; 2]>>();
+        sharers.extend(new);
+    }
+
+    /// Whether anything has a pin on a copy's extent besides the copies that are in it.
+    pub fn is_in_use(&self, extent: Extent, is_in_it: impl Fn(CopyId) -> bool) -> bool {
+        let sharers =
+            self.shared.get(&extent.offset).map_or(0, |it| it.iter().filter(|&&it| is_in_it(it)).count());
+        self.pins(extent) as usize > sharers.max(1)
     }
 
     /// Notes a copy whose extent has other pins. [`Self::take_released`] names it once they have ended.

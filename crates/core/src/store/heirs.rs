@@ -212,7 +212,7 @@ impl Store {
             return send(from, IrreplaceableMessage::Answer(copy, HeirAnswer::Refused), cx);
         }
         self.heirs.incoming.insert(copy, (from, handover));
-        let location = Location { copy, size, job, sources: smallvec![from], hops: 0 };
+        let location = Location::new(copy, size, job, smallvec![from]);
         if let Some(extent) = self.acquire(&location, Taker::Heir(copy), cx) {
             self.on_inherited(copy, Some(extent), cx);
         }

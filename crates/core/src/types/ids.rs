@@ -134,7 +134,7 @@ pub struct ResultId {
 /// What a result is for. The top two bits of its number say which, so each kind is numbered on its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResultKind {
-    /// A task's output or a `put` value. These are the only numbers that a process chooses.
+    /// A task's output, a `put` value or a twin of one. The first two are the only numbers that a process chooses.
     Output,
     /// What a task raised. It has the same place among the exceptions as the task has among the outputs.
     Exception,
@@ -157,6 +157,13 @@ impl ResultKind {
 }
 
 impl Seq {
+    /// A process numbers its outputs below this. From here on its node numbers the twins that are handed over to it.
+    pub const FIRST_TWIN: Self = Self(ResultKind::CAPACITY / 2);
+
+    pub const fn is_twin(self) -> bool {
+        Self::FIRST_TWIN.0 <= self.0 && self.0 < ResultKind::CAPACITY
+    }
+
     pub const fn kind(self) -> ResultKind {
         match self.0 >> ResultKind::INDEX_BITS {
             0 => ResultKind::Output,

@@ -33,13 +33,15 @@ pub struct Job {
     pub setup: Blob,
     /// The lock of the packages that it has asked for, if any. Jobs with the same one share a fork server on each node.
     pub environment: Arc<str>,
+    /// The default of its tasks for [`Template::hand_over`].
+    pub hand_over: Option<bool>,
 }
 
 impl Job {
     /// A job with no names and no options. Callers set only the fields that differ.
     pub fn new(id: JobId) -> Self {
         let (name, user, account, priority, setup, environment) = Default::default();
-        Self { id, name, user, account, priority, weight: UNIT, setup, environment }
+        Self { id, name, user, account, priority, weight: UNIT, setup, environment, hand_over: None }
     }
 }
 
@@ -76,6 +78,11 @@ pub struct Template {
     pub verify: bool,
     pub backup: BackupRule,
     pub role: crate::Role,
+    /// Whether the handles that its tasks make and return become their callers'. `None` leaves that to their ancestors, then to
+    /// their job, and then to their nodes.
+    pub hand_over: Option<bool>,
+    /// For the handles inside its code and its tasks' arguments. Only a twin's template has any.
+    pub renames: crate::Renames,
 }
 
 impl Template {
@@ -103,6 +110,8 @@ impl Template {
             verify: true,
             backup: BackupRule::IfStuck,
             role: crate::Role::Task,
+            hand_over: None,
+            renames: crate::Renames::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Values as the core sees them: opaque bytes, with a size and two hashes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::BuildHasher;
 use std::ops::Deref;
@@ -68,11 +69,21 @@ pub struct Location {
     /// The most unfinished copies that the bytes may pass through. So many of the first sources are *relays*, which
     /// are still downloading it, up to [`Self::MOST_RELAYS`].
     pub hops: u8,
+    pub renames: Renames,
 }
 
 impl Location {
     /// Trying one may cost a second, and seldom do so many fail together.
     pub const MOST_RELAYS: usize = 4;
+
+    pub fn new(copy: CopyId, size: u64, job: JobId, sources: SmallVec<[NodeId; 2]>) -> Self {
+        Self { copy, size, job, sources, hops: 0, renames: Renames::default() }
+    }
+
+    /// How a process reads the value, once this node has it there.
+    pub fn view(&self, extent: Extent) -> View {
+        View::of(self.copy, extent).renamed(&self.renames)
+    }
 
     pub fn relays(&self) -> &[NodeId] {
         &self.sources[..Self::MOST_RELAYS.min(self.hops.into()).min(self.sources.len())]
@@ -81,6 +92,30 @@ impl Location {
     /// The sources that are known to have all of it.
     pub fn finished(&self) -> &[NodeId] {
         &self.sources[self.relays().len()..]
+    }
+}
+
+/// The handles that take the place of some that a value's bytes mention, since those have been handed over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Renames(Option<Arc<Vec<(ResultId, ResultId)>>>);
+
+impl Renames {
+    /// Each old name with its new one, in order.
+    pub fn pairs(&self) -> &[(ResultId, ResultId)] {
+        self.0.as_deref().map_or(&[], Vec::as_slice)
+    }
+
+    pub fn apply(&self, handle: ResultId) -> ResultId {
+        let pairs = self.pairs();
+        pairs.binary_search_by_key(&handle, |&(old, _)| old).map_or(handle, |place| pairs[place].1)
+    }
+}
+
+impl FromIterator<(ResultId, ResultId)> for Renames {
+    /// Of two pairs with the same old name, the later counts.
+    fn from_iter<I: IntoIterator<Item = (ResultId, ResultId)>>(pairs: I) -> Self {
+        let pairs: Vec<_> = BTreeMap::from_iter(pairs).into_iter().collect();
+        Self((!pairs.is_empty()).then(|| Arc::new(pairs)))
     }
 }
 
@@ -133,6 +168,26 @@ pub enum View {
     /// In the spill file, and pinned likewise. The process must copy the bytes into its own memory, and use them
     /// only if they match the checksum there. If not, it sends [`Request::Unreadable`](crate::Request::Unreadable).
     Spilled(Box<(CopyId, Extent)>),
+    /// One of the others, of a value whose handles have been handed over.
+    Renamed(Box<(BareView, Renames)>),
+}
+
+/// A [`View`] that is not renamed. No type on the wire may contain itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BareView {
+    Inline(Blob),
+    Mapped(Extent),
+    Spilled(CopyId, Extent),
+}
+
+impl From<BareView> for View {
+    fn from(bare: BareView) -> Self {
+        match bare {
+            BareView::Inline(bytes) => Self::Inline(bytes),
+            BareView::Mapped(extent) => Self::Mapped(extent),
+            BareView::Spilled(copy, extent) => Self::Spilled(Box::new((copy, extent))),
+        }
+    }
 }
 
 impl View {
@@ -141,12 +196,33 @@ impl View {
         if extent.is_on_disk() { Self::Spilled(Box::new((copy, extent))) } else { Self::Mapped(extent) }
     }
 
+    pub fn renamed(self, renames: &Renames) -> Self {
+        let bare = match self {
+            _ if renames.pairs().is_empty() => return self,
+            Self::Inline(bytes) => BareView::Inline(bytes),
+            Self::Mapped(extent) => BareView::Mapped(extent),
+            Self::Spilled(spilled) => BareView::Spilled(spilled.0, spilled.1),
+            Self::Renamed(renamed) => renamed.0,
+        };
+        Self::Renamed(Box::new((bare, renames.clone())))
+    }
+
+    /// Which copy it is and where, if it is in the spill file.
+    pub fn spilled(&self) -> Option<(CopyId, Extent)> {
+        match self {
+            Self::Inline(_) | Self::Mapped(_) => None,
+            Self::Spilled(spilled) => Some(**spilled),
+            Self::Renamed(renamed) => Self::from(renamed.0.clone()).spilled(),
+        }
+    }
+
     /// The extent that it pins.
     pub fn extent(&self) -> Option<Extent> {
         match self {
             Self::Inline(_) => None,
             Self::Mapped(extent) => Some(*extent),
             Self::Spilled(spilled) => Some(spilled.1),
+            Self::Renamed(renamed) => Self::from(renamed.0.clone()).extent(),
         }
     }
 }

@@ -52,6 +52,7 @@ impl Message {
             Self::Relay(relay) => relay.update.check_limits(),
             Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
             Self::Actor(message) => message.check_limits(),
+            Self::Twin(message) => message.check_limits(),
             Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. }
             | Self::Withheld { outcome: Outcome::Returned { outputs, .. }, .. } => {
                 outputs.iter().try_for_each(Output::check_limits)
@@ -102,7 +103,7 @@ impl crate::ActorMessage {
                 )?;
                 require(call.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
                 call.inputs.iter().try_for_each(|input| match input {
-                    Input::Inline(_) => Ok(()),
+                    Input::Inline(..) => Ok(()),
                     Input::Stored(location) => location.check_limits(),
                     Input::Followed(_) => Err(Violation("a call that follows an attempt")),
                 })
@@ -228,7 +229,7 @@ impl Horizon {
 }
 
 impl Template {
-    fn check_limits(&self) -> Result<(), Violation> {
+    pub(super) fn check_limits(&self) -> Result<(), Violation> {
         self.check_options().and(self.needs.check_limits())
     }
 
@@ -255,7 +256,7 @@ impl Attempt {
         let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
         require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;
         self.inputs.iter().try_for_each(|input| match input {
-            Input::Inline(_) => Ok(()),
+            Input::Inline(..) => Ok(()),
             Input::Stored(location) => location.check_limits(),
             Input::Followed(_) => require(self.follows.is_some(), "an input from a leader that is not named"),
         })

@@ -33,6 +33,8 @@ pub struct Profile {
     pub platform: Platform,
     /// The data centre or zone that it is in. It is empty if that has not been named.
     pub site: Arc<str>,
+    /// Its machine may be taken away at any time, as `--spot` says.
+    pub is_spot: bool,
 }
 
 impl Profile {

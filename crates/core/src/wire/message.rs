@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, HintMessage, Incarnation, JobId, Location,
-    NodeId, OwnerId, Peer, Precedence, Priority, ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId,
-    Template, TemplateId, Warning, WorkerGroup,
+    NodeId, OwnerId, Peer, Precedence, Priority, ProbeStamp, Renames, RequestId, ResultId, Round, StoreFull,
+    TaskId, Template, TemplateId, Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -249,6 +249,7 @@ pub enum Message {
     Hint(HintMessage),
     Stream(crate::StreamMessage),
     Actor(crate::ActorMessage),
+    Twin(crate::TwinMessage),
 
     /// To a job's driver: one of that job's workers on the sender has [work to do at its exit](crate::ExitWork).
     HasExitWork,
@@ -381,7 +382,7 @@ pub enum Need {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     Finished,
-    Inline(Blob),
+    Inline(Blob, Renames),
     Stored(Location),
     Failed(Arc<Failure>),
     Refused(Refusal),
@@ -430,6 +431,8 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
+    /// Whether an ancestor has asked to [hand over](Template::hand_over) its handles, which may lead to those that it returns.
+    pub hands_over: bool,
     /// Its own if it has been sent before, and those of its ancestors that had been.
     pub fences: Vec<crate::Fence>,
     /// See [`CallOrigin::indirect`](crate::CallOrigin::indirect).
@@ -512,7 +515,7 @@ impl Rank {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Input {
-    Inline(Blob),
+    Inline(Blob, Renames),
     Stored(Location),
     /// This output of the attempt that it follows.
     Followed(u32),
@@ -617,6 +620,8 @@ pub struct Output {
     pub doubt: Option<Box<str>>,
     /// The runner holds these until `Settled`.
     pub inner: Vec<ResultId>,
+    /// The worker that made it, if that hands over those of them that it owns.
+    pub lender: Option<OwnerId>,
 }
 
 impl Output {

@@ -17,6 +17,7 @@ mod orphans;
 mod site_table;
 mod streams;
 mod task_list;
+mod twins;
 mod window;
 
 pub use actors::*;
@@ -34,4 +35,5 @@ pub use orphans::*;
 pub use site_table::*;
 pub use streams::*;
 pub use task_list::*;
+pub use twins::*;
 pub use window::*;

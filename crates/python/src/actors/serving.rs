@@ -197,10 +197,14 @@ impl IncomingCall {
             std::mem::take(inputs)
         };
         let session = &self.client.get().session;
-        let Decoded { args, kwargs } =
-            arguments::decode(function.py(), session, &self.args, inputs, None, || {
-                on_loaded.call0().map(drop)
-            })?;
+        let Decoded { args, kwargs } = arguments::decode(
+            function.py(),
+            session,
+            (&self.args, &Default::default()),
+            inputs,
+            None,
+            || on_loaded.call0().map(drop),
+        )?;
         on_loaded.call0()?;
         worker::call(function, &args, kwargs.as_ref())
     }

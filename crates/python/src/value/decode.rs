@@ -29,7 +29,8 @@ thread_local! {
 
 /// The handles inside a value.
 pub fn mentions_in(source: &Source) -> PyResult<Vec<Mention>> {
-    Header::read_mentions(source.bytes()).map_err(errors::malformed)
+    let mentions = Header::read_mentions(source.bytes()).map_err(errors::malformed)?;
+    Ok(Mention::rename_all(mentions, source.renames()))
 }
 
 pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 use pyo3::ffi;
 use pyo3::prelude::*;
 use tenure_codec::Parts;
-use tenure_core::{ALIGNMENT_BYTES, Blob, Extent};
+use tenure_core::{ALIGNMENT_BYTES, Blob, Extent, Renames};
 use tenure_store::{Arena, Loaded, PrivateMapping, UserView};
 
 use crate::channel::{Channel, Pin};
@@ -19,7 +19,7 @@ use crate::channel::{Channel, Pin};
 /// A smaller value is copied at once, which is quicker and uses up none of the process's mappings.
 const SMALLEST_MAPPED_BYTES: usize = 1 << 20;
 
-pub struct Source(Bytes);
+pub struct Source(Bytes, Renames);
 
 enum Bytes {
     Inline(Blob),
@@ -35,19 +35,29 @@ enum Bytes {
 
 impl Source {
     pub fn inline(blob: Blob) -> Self {
-        Self(Bytes::Inline(blob))
+        Self(Bytes::Inline(blob), Renames::default())
     }
 
     pub fn pinned(extent: Extent, arena: &Arena, channel: &Arc<Channel>) -> Self {
         let pin = Pin::new(extent, channel);
-        Self(match UserView::new(arena, extent) {
+        let bytes = match UserView::new(arena, extent) {
             Ok(view) => Bytes::Pinned { view, _pin: pin },
             Err(_) => aligned_copy(arena.view(extent)),
-        })
+        };
+        Self(bytes, Renames::default())
     }
 
     pub fn loaded(loaded: Arc<Loaded>) -> Self {
-        Self(Bytes::Loaded(loaded))
+        Self(Bytes::Loaded(loaded), Renames::default())
+    }
+
+    /// The same bytes, for a value whose handles have been handed over.
+    pub fn renamed(self, renames: &Renames) -> Self {
+        Self(self.0, renames.clone())
+    }
+
+    pub fn renames(&self) -> &Renames {
+        &self.1
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -75,18 +85,19 @@ impl Source {
 
     /// Another source of the same bytes, for a call that may be tried again.
     pub fn duplicate(&mut self) -> Self {
+        let renames = self.1.clone();
         let shared = match std::mem::replace(self, Self::inline(Blob::default())) {
-            Self(Bytes::Shared(shared)) => shared,
+            Self(Bytes::Shared(shared), _) => shared,
             only => only.share(),
         };
-        self.0 = Bytes::Shared(Arc::clone(&shared));
-        Self(Bytes::Shared(shared))
+        *self = Self(Bytes::Shared(Arc::clone(&shared)), renames.clone());
+        Self(Bytes::Shared(shared), renames)
     }
 
     /// Makes it fit for buffers to share.
     pub(super) fn share(self) -> Arc<Self> {
         let Bytes::Inline(blob) = &self.0 else { return Arc::new(self) };
-        Arc::new(Self(aligned_copy(blob)))
+        Arc::new(Self(aligned_copy(blob), self.1))
     }
 
     pub(super) fn buffer(self: &Arc<Self>, range: Range<usize>) -> Buffer {

@@ -9,7 +9,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
-use tenure_codec::{FunctionPickle, Malformed, Program};
+use tenure_codec::{FunctionPickle, Malformed, Mention, Program};
 use tenure_core::{Cover, TaskId, Template, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -97,6 +97,7 @@ impl Function {
             return Ok(loaded);
         }
         let Program { mentions, function, identity, .. } = program(&self.template);
+        let mentions = Mention::rename_all(mentions, &self.template.renames);
         let handles = holds::take(py, &session.channel, &mentions, Cover::Attempt)?;
         let loaded = match function {
             FunctionPickle::Inline(pickle) => {
@@ -128,6 +129,7 @@ impl Function {
         let Program { retry_on: Some(classes), retry_mentions, .. } = program(&self.template) else {
             return false;
         };
+        let retry_mentions = Mention::rename_all(retry_mentions, &self.template.renames);
         holds::take(py, &session.channel, &retry_mentions, Cover::Attempt)
             .and_then(|handles| value::unpickle(&PyBytes::new(py, classes), None, handles))
             .inspect_err(|failure| failure.clone_ref(py).write_unraisable(py, None))

@@ -191,7 +191,7 @@ impl Oracle {
                 || owner != call.id.owner && self.history.outlawed_until(owner.node) >= Some(call.submitted)
         };
         let late = call.inputs.iter().filter(|input| has_died_unheard(input.owner));
-        let values = late.flat_map(|input| &self.results[input].values);
+        let values = late.flat_map(|&input| self.values_of(input));
         let mut handles: Vec<_> = values.flat_map(|value| value.inner.clone()).collect();
         handles.extend(self.history.life(call.id.owner).unpacked_late.keys());
         for handle in handles {
@@ -270,8 +270,8 @@ impl Oracle {
         let (mut all, mut found) = (FxHashSet::default(), Vec::from_iter(results));
         while let Some(result) = found.pop() {
             if counts(result) && all.insert(result) {
-                let values = self.results.get(&result).into_iter().flat_map(|entry| &entry.values);
-                found.extend(values.flat_map(|value| &value.inner));
+                let inner = self.values_of(result).flat_map(|value| &value.inner);
+                found.extend(inner.flat_map(|&handle| self.held_in_place_of(handle, result)));
                 found.extend(self.exceptions_behind(result));
             }
         }

@@ -98,6 +98,7 @@ impl Oracle {
     }
 
     fn judge_one(&self, reader: OwnerId, result: ResultId, failure: &Failure, env: &Env) -> Checked {
+        self.check_outlives_lender(result, failure)?;
         let origin = failure.result;
         let was_ready = self.results[&result].handed_out.is_some();
         let call = self.call(origin);
@@ -434,7 +435,9 @@ impl Oracle {
         while let Some(&result) = lineage.get(next) {
             let actor = self.call(result).and_then(|call| call.actor()).map(|actor| actor.first_output());
             let inputs = self.call(result).into_iter().flat_map(|call| &call.inputs).copied();
-            lineage.extend(inputs.chain(actor).filter(|&it| seen.insert(it)));
+            lineage.extend(
+                inputs.chain(actor).chain(self.with_originals(result).nth(1)).filter(|&it| seen.insert(it)),
+            );
             next += 1;
         }
         lineage
@@ -442,8 +445,8 @@ impl Oracle {
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
     pub fn check_all_ran(&self, env: &Env) -> Checked {
-        for call in self.calls.iter().filter(|call| call.runs.get() == 0 && !self.may_await_dead_actor(call))
-        {
+        let submitted = self.calls.iter().filter(|call| !call.id.first_output().seq.is_twin());
+        for call in submitted.filter(|call| call.runs.get() == 0 && !self.may_await_dead_actor(call)) {
             let exemption = self
                 .lineage(call.id.first_output())
                 .into_iter()

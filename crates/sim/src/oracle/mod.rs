@@ -24,6 +24,7 @@ mod repeats;
 mod seconds;
 mod starvation;
 mod streams;
+mod twins;
 mod value;
 mod waits;
 
@@ -198,6 +199,7 @@ pub struct Oracle {
     waits: Waits,
     actors: Actors,
     dormant: Dormant,
+    twins: twins::Twins,
 }
 
 impl Oracle {
@@ -233,24 +235,40 @@ impl Oracle {
     }
 
     pub fn submitted(&mut self, id: TaskId, submission: Submission, env: &mut Env) {
-        let Submission { parent, task, inputs, carried, names_known } = submission;
-        let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
-        let raised_after_being_told = RefCell::default();
         let is_confined = self.history.life(id.owner).is_confined;
-        let parent = parent.or(self.running.get(&id.owner).copied().filter(|_| is_confined));
+        let parent = submission.parent.or(self.running.get(&id.owner).copied().filter(|_| is_confined));
         // What an actor submits ends with its process, and has no parent.
         let parent = parent.filter(|_| !self.actors.is_actor(id.owner));
-        if task.duty != Duty::Task {
+        if submission.task.duty != Duty::Task {
             self.used_actors(id.owner, env.now());
         }
         let parents_run = parent.and_then(|parent| {
             self.call_of(parent)?.attempts.borrow().runs.iter().rposition(|run| run.worker == id.owner)
         });
+        self.enter(id, submission, (parent, parents_run.unwrap_or_default()), env.now());
+        env.coverage.count(if crate::is_driver(id.owner) {
+            "task: submitted"
+        } else {
+            "task: submitted by a task"
+        });
+    }
+
+    /// Records a task that this run of that parent answers for.
+    fn enter(
+        &mut self,
+        id: TaskId,
+        submission: Submission,
+        (parent, parents_run): (Option<TaskId>, usize),
+        now: Time,
+    ) {
+        let Submission { task, inputs, carried, names_known, .. } = submission;
+        let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
+        let raised_after_being_told = RefCell::default();
         let call = Rc::new(Call {
             id,
             job,
             parent,
-            parents_run: parents_run.unwrap_or_default(),
+            parents_run,
             runs_when_read: Cell::default(),
             first_read: Cell::default(),
             task,
@@ -258,7 +276,7 @@ impl Oracle {
             carried,
             names_known,
             runs,
-            submitted: env.now(),
+            submitted: now,
             runners: RefCell::default(),
             attempts: RefCell::default(),
             fate,
@@ -270,13 +288,8 @@ impl Oracle {
         }
         self.streams.extend(call.task.stream.map(|_| (id, Stream::default())));
         self.calls.push(call);
-        self.packs.submitted(id);
-        self.active_at = env.now();
-        env.coverage.count(if crate::is_driver(id.owner) {
-            "task: submitted"
-        } else {
-            "task: submitted by a task"
-        });
+        self.packs.submitted(self.root_call(id).id, id);
+        self.active_at = now;
     }
 
     /// A request has reached its process's node.
@@ -420,12 +433,13 @@ impl Oracle {
     }
 
     pub fn cancelled(&mut self, result: ResultId, Cancellation { force, recursive }: Cancellation) {
-        let Some(call) = self.call(result) else { return };
-        self.update(call.id, |fate| {
-            fate.cancelled = true;
-            fate.cancelled_recursively |= recursive;
-            fate.cancelled_by_force |= force;
-        });
+        for call in self.with_originals(result).filter_map(|it| self.call(it)) {
+            self.update(call.id, |fate| {
+                fate.cancelled = true;
+                fate.cancelled_recursively |= recursive;
+                fate.cancelled_by_force |= force;
+            });
+        }
     }
 
     /// The tasks that it descends from share the blame only if they are on that node too.
@@ -495,15 +509,19 @@ impl Oracle {
     }
 
     /// The checksum of bytes that a node has put in its store: a task's value, or else a pack of recipes.
-    pub fn written(&mut self, blob: Blob) -> Checked<Checksum> {
+    pub fn written(&mut self, node: NodeId, blob: Blob) -> Checked<Checksum> {
         let checksum = Value::checksum_in(&blob);
-        if self.values.contains_key(&checksum) { Ok(checksum) } else { self.packs.written(blob) }
+        if self.values.contains_key(&checksum) { Ok(checksum) } else { self.packs.written(node, blob) }
     }
 
     /// A node has checked a value or a pack on its disk, which had damaged it.
     pub fn found_rotten(&mut self, node: NodeId, checksum: Checksum) {
         match self.values.get(&checksum) {
-            Some(value) => self.results.entry(value.result).or_default().rotten_on.push(node),
+            Some(value) => {
+                for result in self.with_twins(value.result) {
+                    self.results.entry(result).or_default().rotten_on.push(node);
+                }
+            }
             None => self.packs.found_rotten(checksum),
         }
     }
@@ -512,30 +530,42 @@ impl Oracle {
     pub fn read(&self, result: ResultId, checksum: Checksum) -> Checked<Rc<Value>> {
         let value = self.values.get(&checksum);
         let made_for = value.map(|value| value.result);
-        ensure!(made_for == Some(result), ReadsRight, result, "a reader is shown the bytes of {made_for:?}");
+        let is_right = made_for.map(|it| self.root(it)) == Some(self.root(result));
+        ensure!(is_right, ReadsRight, result, "a reader is shown the bytes of {made_for:?}");
         Ok(self.values[&checksum].clone())
     }
 
     /// Promise 5: a value has been seen, and with it the values that it was made from.
-    pub fn hand_out(&mut self, value: &Rc<Value>, env: &Env) -> Checked {
+    pub fn hand_out(&mut self, result: ResultId, value: &Rc<Value>, env: &Env) -> Checked {
         self.check_is_last_answer(value)?;
-        let mut seen = vec![value];
-        while let Some(value) = seen.pop() {
-            let entry = self.results.get_mut(&value.result).expect("it was made");
-            let is_verified = entry.call.as_ref().is_none_or(|call| call.task.verify);
+        let mut seen = vec![(result, value)];
+        while let Some((result, value)) = seen.pop() {
+            let is_verified = self.call(self.root(result)).is_none_or(|call| call.task.verify);
+            // A twin has its original's value, unless it has made its own.
+            seen.extend((result != value.result).then_some((value.result, value)));
+            let entry = self.results.entry(result).or_default();
             match entry.handed_out.replace(value.digest) {
                 None => {
-                    let ended = entry.call.as_ref().filter(|call| !call.has_item(value.result));
+                    let ended = entry.call.as_ref().filter(|call| !call.has_item(result));
                     if let Some(call) = ended.filter(|it| it.runs_when_read.get().is_none()) {
                         call.runs_when_read.set(Some(call.runs.get()));
                         call.first_read.set(Some(env.now()));
                     }
-                    seen.extend(&value.inputs)
+                    let names = entry
+                        .call
+                        .iter()
+                        .flat_map(|call| &call.inputs)
+                        .map(Some)
+                        .chain(std::iter::repeat(None));
+                    let name = |(name, input): (Option<&ResultId>, &Rc<Value>)| {
+                        name.copied().unwrap_or(input.result)
+                    };
+                    seen.extend(names.zip(&value.inputs).map(name).zip(&value.inputs))
                 }
                 Some(first) if first == value.digest => {}
                 Some(_) => {
-                    ensure!(!is_verified, RunsWithOneValue, value.result, "it has had two values");
-                    env.exemptions.grant(Exemption::Unverified, value.result);
+                    ensure!(!is_verified, RunsWithOneValue, result, "it has had two values");
+                    env.exemptions.grant(Exemption::Unverified, result);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! Their format is the core's affair. But a fake call's arguments name it, so they can be searched for.
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Blob, Checksum, TaskId};
+use tenure_core::{Blob, Checksum, NodeId, TaskId};
 
 use crate::process::args;
 use crate::violation::{Checked, ensure};
@@ -11,7 +11,8 @@ use crate::violation::{Checked, ensure};
 #[derive(Default)]
 pub struct Packs {
     all: FxHashMap<Checksum, (Blob, Vec<TaskId>)>,
-    tasks: FxHashMap<[u8; 8], TaskId>,
+    /// By their arguments, which a task shares with its twins.
+    tasks: FxHashMap<[u8; 8], Vec<TaskId>>,
     recipes: FxHashMap<TaskId, Recipe>,
 }
 
@@ -23,14 +24,18 @@ enum Recipe {
 }
 
 impl Packs {
-    pub fn submitted(&mut self, task: TaskId) {
-        self.tasks.insert(args(task), task);
+    pub fn submitted(&mut self, root: TaskId, task: TaskId) {
+        self.tasks.entry(args(root)).or_default().push(task);
     }
 
     /// A recipe that is packed twice was not one task's alone, and so the first pack saved no memory.
-    pub fn written(&mut self, blob: Blob) -> Checked<Checksum> {
-        let tasks: Vec<_> = blob.windows(8).filter_map(|bytes| self.tasks.get(bytes)).copied().collect();
-        for &task in &tasks {
+    pub fn written(&mut self, node: NodeId, blob: Blob) -> Checked<Checksum> {
+        let mut tasks = Vec::new();
+        for alike in blob.windows(8).filter_map(|bytes| self.tasks.get(bytes)) {
+            let is_packed = |task| self.recipes.get(task).is_some_and(|&it| it != Recipe::ReadBack);
+            let &task =
+                alike.iter().min_by_key(|&it| (it.owner.node != node, is_packed(it))).expect("it has one");
+            tasks.push(task);
             let was = self.recipes.insert(task, Recipe::Packed);
             ensure!(
                 matches!(was, None | Some(Recipe::ReadBack)),

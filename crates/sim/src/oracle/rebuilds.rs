@@ -28,7 +28,8 @@ impl Oracle {
         if self.history.rebuilds.insert(node, rebuilt).unwrap_or(0) >= rebuilt {
             return Ok(());
         }
-        let mut has_run = self.calls.iter().filter(|call| call.id.owner.node == node && call.runs.get() > 0);
+        let may_have_value = |call: &Call| call.runs.get() > 0 || call.id.first_output().seq.is_twin();
+        let mut has_run = self.calls.iter().filter(|call| call.id.owner.node == node && may_have_value(call));
         let again = has_run.clone().rfind(|call| machines.is_pending(call.id));
         let exemption = has_run.find_map(|call| self.why_rebuilt(call, machines, transfers, env));
         ensure!(
@@ -48,7 +49,11 @@ impl Oracle {
         env: &Env,
     ) -> Option<Exemption> {
         let is_output = |result| call.outputs().any(|output| output == result);
-        let mut nodes: FxHashSet<_> = call.outputs().flat_map(|output| self.nodes_that_had(output)).collect();
+        let mut nodes: FxHashSet<_> = call
+            .outputs()
+            .flat_map(|output| self.with_originals(output))
+            .flat_map(|it| self.nodes_that_had(it))
+            .collect();
         nodes.extend(transfers.readers_of(is_output));
         let was_disturbed = |&node: &NodeId| {
             // A driver finds its results where it left them, however long it was paused, and even after a verdict.

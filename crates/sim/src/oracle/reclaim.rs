@@ -35,7 +35,7 @@ impl Oracle {
         machines: &Machines,
         env: &mut Env,
     ) -> Checked {
-        let referenced = self.referenced(pending);
+        let referenced = self.referenced(pending, machines);
         let mut remains = self.remains(machines);
         remains.retain(|result, _| !referenced.contains(result));
         self.garbage.retain(|result, _| remains.contains_key(result));
@@ -60,7 +60,7 @@ impl Oracle {
     }
 
     /// The results that have had a reference since the last audit.
-    fn referenced(&mut self, pending: &[Rc<Call>]) -> FxHashSet<ResultId> {
+    fn referenced(&mut self, pending: &[Rc<Call>], machines: &Machines) -> FxHashSet<ResultId> {
         let ended = std::mem::take(&mut self.ended_since_audit);
         let ran = self.running.values().chain(self.actors.running_calls());
         let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
@@ -68,7 +68,8 @@ impl Oracle {
         let of_tasks: Vec<_> =
             tasks.flat_map(|call| call.handles().chain(call.outputs().filter(|_| !call.is_life()))).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
-        let roots = roots.chain(self.items_open_since(self.audited_at));
+        let roots =
+            roots.chain(self.items_open_since(self.audited_at)).chain(self.awaited_originals(machines));
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);
@@ -120,7 +121,8 @@ impl Oracle {
         for machine in machines.running() {
             for (copy, extent) in machine.core.copies_in_memory() {
                 // An owner's own copy of a borrowed input has another name.
-                let result = self.values.get(&copy.checksum).map_or(copy.result, |value| value.result);
+                let value = self.values.get(&copy.checksum).filter(|_| !copy.result.seq.is_twin());
+                let result = value.map_or(copy.result, |value| value.result);
                 remains.entry(result).or_default().push((machine.id, extent));
             }
         }
@@ -181,8 +183,9 @@ impl Oracle {
 
     fn with_containers(&self, result: ResultId) -> FxHashSet<ResultId> {
         let contains = |&outer: &ResultId| self.with_all_inside([outer], |_| true).contains(&result);
-        let containers = self.results.iter().filter(|&(&outer, it)| {
-            it.values.iter().any(|it| !it.inner.is_empty()) || self.exceptions_behind(outer).next().is_some()
+        let containers = self.results.iter().filter(|&(&outer, _)| {
+            self.values_of(outer).any(|it| !it.inner.is_empty())
+                || self.exceptions_behind(outer).next().is_some()
         });
         containers.map(|(&outer, _)| outer).filter(contains).chain([result]).collect()
     }
@@ -335,6 +338,7 @@ impl Oracle {
             let is_held = machines.is_held(result);
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
         }
+        let live: FxHashSet<_> = live.into_iter().flat_map(|result| self.with_originals(result)).collect();
         for machine in machines.running() {
             let needed = machine
                 .store

@@ -236,9 +236,12 @@ impl Oracle {
         let is_away =
             self.history.is_dead(driver) || self.history.outlawed_until(driver.node) > Some(self.audited_at);
         let is_suspended = is_away && self.was_suspended(call.id.owner);
+        // A twin's original is the one to run, and after that the twin may wait for that one's lease to end.
+        let is_twin = call.id.first_output().seq.is_twin();
         !is_suspended
             && !self.needs_no_room(call)
             && !self.dormant.contains(call.id)
+            && !is_twin
             && !self.running.values().any(|&task| task == call.id)
             && call.inputs.iter().all(is_available)
     }
@@ -246,9 +249,9 @@ impl Oracle {
     /// A rebuild's value that differs from the one that was handed out, or else from the first, may have been refused.
     fn values_that_stand(&self, result: ResultId) -> impl Iterator<Item = &Rc<Value>> {
         let entry = &self.results[&result];
-        let first = entry.handed_out.or(entry.values.first().map(|value| value.digest));
+        let first = entry.handed_out.or(self.values_of(result).next().map(|value| value.digest));
         let fixed = first.filter(|_| entry.call.as_ref().is_some_and(|call| call.task.verify));
-        entry.values.iter().filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
+        self.values_of(result).filter(move |value| fixed.is_none_or(|digest| digest == value.digest))
     }
 
     /// Whether it is a rebuild that its owner keeps in line behind an earlier one, for want of room to run ahead. That one must

@@ -12,7 +12,7 @@ use tenure_core::{Blob, Checksum, Digest, NodeId, ResultId};
 
 use crate::plan::Nature;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Value {
     pub result: ResultId,
     /// Where it was made.
@@ -46,6 +46,15 @@ impl Value {
         let digest = Digest(inputs.iter().fold(FxBuildHasher.hash_one((result, meaning)), mix));
         let checksum = Checksum(FxBuildHasher.hash_one((digest, &inner, pickling)));
         Self { result, node, digest, checksum, cpus, size: size + pickling, inner, inputs }
+    }
+
+    /// The same value, made by a run of this result's twin.
+    pub fn of_twin(self, twin: ResultId) -> Self {
+        if twin == self.result {
+            self
+        } else {
+            Self { result: twin, checksum: Checksum(FxBuildHasher.hash_one((self.checksum, twin))), ..self }
+        }
     }
 
     pub fn blob(&self) -> Blob {

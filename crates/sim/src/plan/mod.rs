@@ -8,6 +8,7 @@ mod generators;
 mod nesting;
 mod program;
 mod random;
+mod twins;
 mod workload;
 mod writers;
 
@@ -53,6 +54,7 @@ pub struct NodePlan {
     pub disk_bytes: u64,
     pub recipe_budget_bytes: u64,
     pub platform: PlatformKind,
+    pub is_spot: bool,
     pub driver: Option<Program>,
 }
 

@@ -133,6 +133,7 @@ pub struct Task {
     pub verify: bool,
     pub backup: BackupRule,
     pub timeout: Option<Duration>,
+    pub hand_over: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -186,6 +187,7 @@ impl Task {
             verify: true,
             backup: BackupRule::IfStuck,
             timeout: None,
+            hand_over: None,
         }
     }
 

@@ -320,6 +320,7 @@ fn node(rng: &mut Rng, has_driver: bool) -> NodePlan {
         // The smallest has lineage cut at every step, and the largest never.
         recipe_budget_bytes: one_of(rng, &[1 << 8, 1 << 12, 1 << 16, 1 << 40, 1 << 40]),
         platform: PlatformKind::default(),
+        is_spot: false,
         driver: None,
     }
 }

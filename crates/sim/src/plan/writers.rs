@@ -39,6 +39,7 @@ fn node(cpus: u64) -> NodePlan {
         disk_bytes: u64::MAX,
         recipe_budget_bytes: 1 << 40,
         platform: Default::default(),
+        is_spot: false,
         driver: None,
     }
 }

@@ -155,6 +155,7 @@ impl Client {
         let hash = FxBuildHasher.hash_one((options, self.job.id));
         let role = task.duty.role();
         let hash = if role == Role::Task { hash } else { FxBuildHasher.hash_one((hash, role)) };
+        let hash = task.hand_over.map_or(hash, |asks| FxBuildHasher.hash_one((hash, asks)));
         let id = TemplateId(task.stream.map_or(hash, |stream| FxBuildHasher.hash_one((hash, stream))).into());
         if self.defined.insert(id) {
             let template = Template {
@@ -167,6 +168,7 @@ impl Client {
                 backup: task.backup,
                 timeout: task.timeout,
                 role,
+                hand_over: task.hand_over,
                 ..Template::new(id, FunctionId(id.0 as u64), self.job.clone(), "task")
             };
             self.send(Request::Define(Arc::new(template)), env);
@@ -208,8 +210,7 @@ impl Client {
     pub fn load(&mut self, views: &[View], scene: &mut Scene) -> Checked<bool> {
         let mut are_readable = true;
         for view in views {
-            let View::Spilled(spilled) = view else { continue };
-            let (copy, extent) = **spilled;
+            let Some((copy, extent)) = view.spilled() else { continue };
             if scene.store.read(extent, copy.checksum, scene.env)?.is_err() {
                 scene.env.coverage.count("process: found a value unreadable");
                 self.send(Request::Unreadable(copy), scene.env);
@@ -231,6 +232,11 @@ impl Client {
         scene: &mut Scene,
     ) -> Checked<Rc<Value>> {
         let checksum = match *view {
+            View::Renamed(ref renamed) => {
+                let value = self.read(result, &renamed.0.clone().into(), views, scene)?;
+                let inner = value.inner.iter().map(|&handle| renamed.1.apply(handle)).collect();
+                return Ok(Rc::new(Value { inner, ..Value::clone(&value) }));
+            }
             View::Inline(ref blob) => Value::checksum_in(blob),
             View::Spilled(ref spilled) => {
                 self.send(Request::Unpin(vec![spilled.1]), scene.env);

@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashSet;
-use tenure_core::{Argument, Assignment, Cover, Ending, Reply, Request, Sealed, TaskId, TemplateId, View};
+use rustc_hash::FxHashMap;
+use tenure_core::{
+    Argument, Assignment, Cover, Ending, Renames, Reply, Request, Sealed, TaskId, TemplateId, View,
+};
 
 use super::client::{Client, args};
 use super::thread::Thread;
@@ -22,7 +24,7 @@ pub struct Worker {
     pub turnstile: u64,
     pub has_declined: bool,
     queue: VecDeque<Reply>,
-    templates: FxHashSet<TemplateId>,
+    templates: FxHashMap<TemplateId, Renames>,
     running: Option<Run>,
     is_awaiting_kill: bool,
     /// The last turn that ran, and those of its outputs that the next may use.
@@ -68,7 +70,7 @@ impl Worker {
             && let Some(reply) = self.queue.pop_front()
         {
             match reply {
-                Reply::Define(template) => drop(self.templates.insert(template.id)),
+                Reply::Define(template) => drop(self.templates.insert(template.id, template.renames.clone())),
                 Reply::Run(_) if client.is_disrupted => self.decline(client, scene),
                 Reply::Run(assignment) if assignment.turn == self.turnstile => {
                     self.turnstile += 1;
@@ -126,11 +128,14 @@ impl Worker {
         scene.oracle.check_not_waited_for(&call)?;
         scene.oracle.check_is_awake(task)?;
         scene.oracle.check_life_begins(&call, client.id, scene.env)?;
+        scene.oracle.check_twin_runs_alone(&call, client.id, scene.env)?;
+        // A twin's arguments are those of its original.
+        let root = scene.oracle.root_call(task);
         let is_as_called =
-            *assignment.args == args(scene.oracle.named_in_args(task)) && views.len() == call.inputs.len();
+            *assignment.args == args(scene.oracle.named_in_args(root.id)) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(
-            self.templates.contains(&assignment.template),
+            self.templates.contains_key(&assignment.template),
             ShellContract,
             task.first_output(),
             "its template is unknown"
@@ -146,9 +151,11 @@ impl Worker {
             client.is_timed = true;
             client.send(Request::Began, scene.env);
         }
-        let mut handles = client.unpack(&call.carried, Cover::Attempt, true, scene);
+        let renames = &self.templates[&assignment.template];
+        let carried: Vec<_> = root.carried.iter().map(|&handle| renames.apply(handle)).collect();
+        let mut handles = client.unpack(&carried, Cover::Attempt, true, scene);
         let (mut inputs, mut pinned) = (Vec::new(), Vec::new());
-        for (&input, view) in call.inputs.iter().zip(views) {
+        for (&input, view) in root.inputs.iter().zip(views) {
             let value = client.read(input, view, &mut pinned, scene)?;
             handles.extend(client.unpack(&value.inner, Cover::Attempt, true, scene));
             inputs.push(value);

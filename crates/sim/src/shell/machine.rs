@@ -77,6 +77,7 @@ impl Machine {
             store_bytes: plan.store_bytes,
             platform: plan.platform.describe(),
             site: Default::default(),
+            is_spot: plan.is_spot,
         };
         let recipe_budget_bytes = plan.recipe_budget_bytes;
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);

@@ -45,4 +45,5 @@ mod spares;
 mod stalls;
 mod time_limits;
 mod trees;
+mod twins;
 mod verdicts;

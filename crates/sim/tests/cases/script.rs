@@ -99,6 +99,7 @@ fn node(resources: Resources, driver: Option<Vec<Step>>) -> NodePlan {
         disk_bytes: u64::MAX,
         recipe_budget_bytes: 1 << 40,
         platform: Default::default(),
+        is_spot: false,
         driver,
     }
 }

@@ -26,6 +26,11 @@ fn the_first_seeds_keep_every_promise_with_doubted_values() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_handles_that_are_handed_over() {
+    (0..300).for_each(|seed| drop(passes(&Plan::with_twins(seed))));
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_with_doubted_values_and_small_drivers() {
     (0..200).for_each(|seed| drop(passes(&Plan::with_small_drivers(seed))));
 }

@@ -39,6 +39,7 @@ impl Machine {
             has_driver: false,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources,
             store_bytes: 1 << 20,
         };

@@ -134,6 +134,7 @@ impl<P: Program> World<P> {
             has_driver,
             platform: Default::default(),
             site: if costs.sites > 1 { costs.site_of(id).to_string().into() } else { Arc::default() },
+            is_spot: false,
             resources,
             store_bytes: STORE_BYTES,
         };

@@ -85,6 +85,7 @@ impl Cluster {
             has_driver,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources,
             store_bytes: 1 << 20,
         };

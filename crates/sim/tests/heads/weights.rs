@@ -19,6 +19,7 @@ fn hello(number: u64) -> ToHead {
         has_driver: number != RUNNER,
         platform: Default::default(),
         site: Default::default(),
+        is_spot: false,
         resources: Resources { cpu: if number == RUNNER { 4 * UNIT } else { 0 }, named: Default::default() },
         store_bytes: 1,
     };

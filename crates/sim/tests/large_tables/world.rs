@@ -93,6 +93,7 @@ impl World {
             has_driver: cpus == 0,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources: Resources::cpus(cpus),
             store_bytes,
         };

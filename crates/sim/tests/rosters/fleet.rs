@@ -232,6 +232,7 @@ impl Machine {
             has_driver: false,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources: Resources::cpus(8),
             store_bytes: 1 << 30,
         };

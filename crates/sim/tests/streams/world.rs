@@ -161,6 +161,7 @@ impl World {
             has_driver: id == DRIVER.node,
             platform: Default::default(),
             site: Default::default(),
+            is_spot: false,
             resources: Resources::cpus(if id == DRIVER.node { 0 } else { rng.u64(1..3) }),
             store_bytes: 1 << 24,
         };

@@ -173,7 +173,8 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     seconds::on_copy_lost(state, seq, node, services);
     mirrors::on_copy_lost(state, seq, node, services.cx.now);
     // Left until the task's turn came, the rebuild would run alone at the end of the job.
-    if state.results.entry(seq).task_holds > 0 {
+    // But a twin's readers may be waiting for their originals, whose owner rebuilds what they need.
+    if state.results.entry(seq).task_holds > 0 && !seq.is_twin() {
         starting::demand_in_turn(state, seq, services);
     } else if state.results.entry(seq).stored().is_none() {
         state.lost.insert(seq);

@@ -14,10 +14,11 @@ use crate::owner::retries::failing;
 use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, ending, followers, starting};
+use crate::owner::twins::grafting::{self, Container};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Taker, Unavailable};
-use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, ResultId, Seq, TaskSeq};
+use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, OwnerId, ResultId, Seq, TaskSeq};
 
 /// Why an attempt's outputs could not be secured.
 pub(in crate::owner) enum Insecure {
@@ -33,11 +34,28 @@ pub(in crate::owner) fn secure(
     output: &Output,
     services: &mut Services,
 ) -> u32 {
-    let (task, attempt) = (ended.task.seq, ended.id);
-    let borrowed = state.results.contain(result, &output.inner, services);
-    let gate =
-        Gate::Output { owner: ended.task.owner.process, task, attempt, was_withheld: ended.was_withheld };
-    let listing = services.borrows.wait(gate, &borrowed, &mut services.cx);
+    let container = Container { result, inner: output.inner.clone(), renames: Default::default() };
+    secure_value(state, ended, container, output.lender, services)
+}
+
+/// The same for any value. If there is a `lender`, twins take the place of its handles inside the value.
+pub(in crate::owner) fn secure_value(
+    state: &mut OwnerState,
+    ended: Ended,
+    container: Container,
+    lender: Option<OwnerId>,
+    services: &mut Services,
+) -> u32 {
+    let (owner, task, attempt, result) = (ended.task.owner, ended.task.seq, ended.id, container.result);
+    let has_lent =
+        |lender: &OwnerId| *lender != owner && container.inner.iter().any(|it| it.owner == *lender);
+    let listing = if let Some(lender) = lender.filter(has_lent) {
+        grafting::begin(state, ended, lender, container)
+    } else {
+        let borrowed = container.fill(&mut state.results, services);
+        let gate = Gate::Output { owner: owner.process, task, attempt, was_withheld: ended.was_withheld };
+        services.borrows.wait(gate, &borrowed, &mut services.cx)
+    };
     let fetching = keep(state, result, Keeping::Output { task, attempt }, services);
     u32::from(listing) + u32::from(fetching)
 }
@@ -179,6 +197,7 @@ pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mu
         state.results.release(result);
     }
     services.cx.send(runner, Message::Settled(attempt));
+    grafting::on_undone(state, seq);
     deferring::on_undone(state, seq, attempt, services.cx.now);
     followers::take_back(state, attempt, services);
 }

@@ -90,7 +90,7 @@ fn answers(state: &OwnerState, task: TaskSeq) -> Option<Map<ResultId, Answer>> {
     let task = state.tasks.get(task)?;
     let borrowed = task.inputs().iter().filter(|&&input| state.results.own(input).is_none());
     let answers = borrowed.map(|&input| match task.run.as_ref()?.borrowed.get(&input)? {
-        Some(answer @ (Answer::Inline(_) | Answer::Stored(_))) => Some((input, answer.clone())),
+        Some(answer @ (Answer::Inline(..) | Answer::Stored(_))) => Some((input, answer.clone())),
         _ => None,
     });
     answers.collect()
@@ -135,7 +135,7 @@ pub(in crate::owner) fn input_snapshot(
     let seq = ResultKind::InputSnapshot.nth(state.input_snapshots.made);
     state.input_snapshots.made += 1;
     let value = match answer {
-        Answer::Inline(bytes) => Value::Inline(bytes),
+        Answer::Inline(bytes, _) => Value::Inline(bytes),
         Answer::Stored(Location { copy, size, .. }) => {
             services.store.duplicate(copy, state.results.copy(seq, copy.checksum), state.results.job);
             state.input_snapshots.spent.insert(copy, PAID);

@@ -21,7 +21,7 @@ use super::results::entry::Entry;
 use super::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Keeping;
-use crate::{CopyId, Seq, TaskSeq, Time};
+use crate::{CopyId, ResultKind, Seq, TaskSeq, Time};
 use spilled_lineage::Packed;
 
 /// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
@@ -93,13 +93,15 @@ pub(super) fn on_ready(state: &mut OwnerState, seq: Seq, services: &mut Services
 }
 
 /// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
-pub(super) fn scan(state: &mut OwnerState, end: Seq, services: &mut Services) {
+pub(super) fn scan(state: &mut OwnerState, services: &mut Services) {
     let (excess, retains_too_much) = (excess(state), retains_too_much(state, services));
     // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
     let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;
     while work < SCAN_PER_TICK && (retains_too_much || must_relieve(services)) {
-        let Some(seq) = state.results.next_from(state.lineage.hand).filter(|seq| *seq < end) else {
+        let Some(seq) =
+            state.results.next_from(state.lineage.hand).filter(|it| it.kind() == ResultKind::Output)
+        else {
             state.lineage.hand = Seq(0);
             return;
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::Context;
-use crate::{Blob, Checksum, Digest, Failure, NodeId, ResultId, SiteId};
+use crate::{Blob, Checksum, Digest, Failure, NodeId, Renames, ResultId, SiteId};
 
 #[derive(Clone, Debug)]
 pub(in crate::owner) struct Entry {
@@ -127,6 +127,7 @@ pub(in crate::owner) struct Inner {
     /// Other owners'. They are held while `is_holding`.
     pub borrowed: Vec<ResultId>,
     pub is_holding: bool,
+    pub renames: Renames,
     pub search: Search,
 }
 
@@ -215,6 +216,10 @@ impl Entry {
 
     pub fn inner_mut(&mut self) -> Option<&mut Inner> {
         self.extra.as_mut()?.inner.as_deref_mut()
+    }
+
+    pub fn renames(&self) -> Renames {
+        self.inner.as_ref().map(|inner| inner.renames.clone()).unwrap_or_default()
     }
 
     pub fn take_inner(&mut self) -> Option<Box<Inner>> {

@@ -72,7 +72,7 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
     all.retain(|_, Wanted { answer, is_fetching, heirs }| {
         let value = match answer {
             None => return true,
-            Some(Answer::Inline(_)) => answer.as_ref(),
+            Some(Answer::Inline(..)) => answer.as_ref(),
             Some(Answer::Stored(location)) => match fetch(location, is_fetching, services) {
                 Some(is_at_hand) => answer.as_ref().filter(|_| is_at_hand),
                 None => return true,

@@ -71,7 +71,7 @@ impl Results {
         entry.is_seen |= need == Need::Value;
         Some(match &entry.value {
             Value::Absent => unreachable!("it is available"),
-            Value::Inline(bytes) => Answer::Inline(bytes.clone()),
+            Value::Inline(bytes) => Answer::Inline(bytes.clone(), entry.renames()),
             Value::Failed(failure) => Answer::Failed(failure.clone()),
             Value::Stored(_) => Answer::Stored(self.location(seq, cx)?),
         })
@@ -91,13 +91,8 @@ impl Results {
         let sources: SmallVec<_> = preferred.chain(alive.filter(is_last_resort)).take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
-        Some(Location {
-            copy: self.copy(seq, stored.checksum),
-            size: stored.size,
-            job: self.job,
-            sources,
-            hops: 0,
-        })
+        let location = Location::new(self.copy(seq, stored.checksum), stored.size, self.job, sources);
+        Some(Location { renames: self.get(seq)?.renames(), ..location })
     }
 
     /// A location names only a few of a popular value's copies. This adds one in the reader's site, if there is any.

@@ -19,6 +19,7 @@ const REPLACED_IF_LONGER_BY: u32 = 10;
 
 /// Asks the rule, having given up the earlier attempts whose outcomes cannot count.
 pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> Admission {
+    crate::owner::twins::families::note_rivals(state, seq, services);
     let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
     let Services { cx, placement, .. } = services;
     if placement.has_rivals(id) || task.run.as_ref().is_some_and(|it| it.was_sent) {

@@ -16,7 +16,7 @@ use crate::owner::results::exceptions;
 use crate::owner::retries::rule::Reason;
 use crate::owner::retries::{self, failing, overlaps, poison};
 use crate::owner::state::{OwnerState, Tally};
-use crate::owner::streams;
+use crate::owner::{streams, twins};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::Taker;
@@ -300,6 +300,7 @@ fn is_news(
 /// Makes the accepted outputs ready, and ends the run.
 pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let &mut Run { gives_up_recipe, is_doubted, is_rebuild, phase, .. } = state.tasks.run(seq);
+    twins::awaiting::before_commit(state, seq, services.cx.now);
     if is_doubted && !is_rebuild {
         state.tasks.mark_doubted(seq, &mut state.results);
     }
@@ -353,6 +354,7 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
     }
     crate::owner::actors::on_run_ended(state, seq, role, run.phase, services);
     state.have_stalled.remove(&seq);
+    twins::on_run_ended(state, seq, &end, services);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
@@ -368,7 +370,8 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
     }
     if run.is_rebuild {
         pacing::on_ended(state, seq);
-    } else {
+    } else if !seq.first_output().is_twin() {
+        // A twin's original is counted in its place.
         state.chain_lengths.remove(run.chain_length);
         state.tally += Tally { finished: 1, rebuilt: 0, failed };
         *state.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };

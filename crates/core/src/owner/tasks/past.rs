@@ -34,7 +34,7 @@ impl Past {
     }
 
     pub fn note(&mut self, seq: TaskSeq, task: Task, results: &Results) {
-        if !task.is_packed() {
+        if !task.is_packed() && !seq.first_output().is_twin() {
             for &input in task.inputs().iter().take(RECENT_INPUTS) {
                 if let Some(Entry { value: Value::Inline(value), retains: 0, .. }) = results.own(input) {
                     self.recent.push(Provenance::Value(input.seq, value.clone()));

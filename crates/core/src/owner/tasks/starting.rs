@@ -22,7 +22,7 @@ use crate::owner::results::entry::{Entry, Value};
 use crate::owner::retries::rule::{self, Admission, Reason};
 use crate::owner::retries::{failing, overlaps, poison};
 use crate::owner::state::OwnerState;
-use crate::owner::streams;
+use crate::owner::{streams, twins};
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::services::Services;
 use crate::signal::Asker;
@@ -154,9 +154,15 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
     if std::mem::take(&mut state.tasks.run(seq).is_woken_by_answer) && phase == Phase::Stalled {
         return;
     }
+    if matches!(phase, Phase::Securing { .. }) {
+        return twins::grafting::review(state, seq, services);
+    }
     stalling::look(state, seq, services);
     let Some(Phase::Waiting { input: from }) = state.tasks.phase(seq) else { return };
-    if state.is_suspended() || !poison::may_run(state, seq, services) {
+    if state.is_suspended()
+        || twins::awaiting::take_over(state, seq, services)
+        || !poison::may_run(state, seq, services)
+    {
         return;
     }
     let readiness = match readiness(state, seq, from as usize, None, services) {
@@ -248,7 +254,10 @@ pub(in crate::owner) fn hurry(state: &mut OwnerState, result: ResultId, rank: Ra
         }
         let Some(seq) = state.results.task_of(result.seq) else { continue };
         if hurry_task(state, seq, rank, services) {
-            awaited.extend(state.tasks.task(seq).needed());
+            match twins::awaiting::awaited_by(state, seq) {
+                Some(originals) => awaited.extend(originals),
+                None => awaited.extend(state.tasks.task(seq).needed()),
+            }
         }
     }
 }
@@ -460,6 +469,7 @@ fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut 
         // A generator's items are seen before its leader's outputs have counted, and are not among its own outputs.
         && !task.is_generator()
         && !ahead.is_generator()
+        && twins::awaiting::awaited_by(state, seq).is_none()
         && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
@@ -532,7 +542,7 @@ fn failure_of(answer: &Answer, input: ResultId, cx: &Context) -> Option<Arc<Fail
         Answer::Failed(failure) => Some(failure.clone()),
         Answer::Refused(Refusal::OwnerLost) => Some(loss_of(input, cx)),
         Answer::Refused(refusal) => Some(refusal.into_failure(input)),
-        Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => None,
+        Answer::Finished | Answer::Inline(..) | Answer::Stored(_) => None,
     }
 }
 
@@ -640,7 +650,7 @@ pub(in crate::owner) fn inputs_for(
             None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
         };
         match (answer.map(|answer| services.route(answer, node)), leader) {
-            (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
+            (Some(Answer::Inline(bytes, renames)), _) => Input::Inline(bytes, renames),
             (Some(Answer::Stored(location)), _) => Input::Stored(location),
             (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
             (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),

@@ -125,8 +125,18 @@ mod tests {
     fn idle_runner() -> RunnerUsage {
         let (hostname, pid, program, started, has_driver, platform, store_bytes, site) = Default::default();
         let resources = Resources::cpus(1);
-        let profile =
-            Profile { resources, hostname, pid, program, started, has_driver, platform, store_bytes, site };
+        let profile = Profile {
+            resources,
+            hostname,
+            pid,
+            program,
+            started,
+            has_driver,
+            platform,
+            store_bytes,
+            site,
+            is_spot: false,
+        };
         RunnerUsage::new(Arc::new(profile))
     }
 

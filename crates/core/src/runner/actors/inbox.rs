@@ -115,10 +115,10 @@ impl Waiting {
     /// Pins the inputs that are at hand, and starts to fetch the others.
     fn ask(&mut self, life: SlotId, number: u64, Services { cx, store, .. }: &mut Services) {
         let view = |(index, input): (u32, &Input)| match input {
-            Input::Inline(bytes) => Some(View::Inline(bytes.clone())),
+            Input::Inline(bytes, renames) => Some(View::Inline(bytes.clone()).renamed(renames)),
             Input::Stored(location) => {
                 let extent = store.acquire(location, Taker::CallInput { life, number, index }, cx);
-                extent.map(|extent| View::of(location.copy, extent))
+                extent.map(|extent| location.view(extent))
             }
             Input::Followed(_) => unreachable!("it does not pass the check of limits"),
         };
@@ -214,7 +214,7 @@ impl Inbox {
         let place = position(queue, number).expect("a call that is fetching is waiting");
         let (call, now) = (&mut queue[place].1, services.cx.now);
         match (extent, &call.call.inputs[index as usize]) {
-            (Ok(extent), Input::Stored(it)) => call.views[index as usize] = Some(View::of(it.copy, extent)),
+            (Ok(extent), Input::Stored(it)) => call.views[index as usize] = Some(it.view(extent)),
             (Ok(_), input) => unreachable!("{input:?} is not fetched"),
             (Err(Unavailable::NoRoom(full)), _)
                 if now - *call.shortage_since.get_or_insert(now) < full.patience() =>

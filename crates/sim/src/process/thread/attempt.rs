@@ -108,7 +108,9 @@ impl Attempt {
             )
         };
         let inner = row.results(&contents.inner);
-        scene.oracle.made(Value::new(result, contents.size, inner, inputs, nature, place, &mut scene.env.rng))
+        let root = scene.oracle.root_call(self.id).id.output(index);
+        let value = Value::new(root, contents.size, inner, inputs, nature, place, &mut scene.env.rng);
+        scene.oracle.made(value.of_twin(result))
     }
 
     pub fn seal(

@@ -291,7 +291,7 @@ impl Thread {
         let mut pinned = Vec::new();
         for (handle, view) in handles.iter().zip(views) {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
-            scene.oracle.hand_out(&value, scene.env)?;
+            scene.oracle.hand_out(handle.result, &value, scene.env)?;
             self.attempt().into_iter().for_each(|attempt| attempt.on_got(&value));
             let cover = Cover::Value(handle.result);
             if cover.must_wait(client.id, value.inner.iter().copied()) {

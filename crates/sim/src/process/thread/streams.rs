@@ -215,7 +215,7 @@ impl Thread {
             reader.taken.push_back(client.adopt(task.item(index), false, scene));
             if let Some(blob) = blob {
                 let value = scene.oracle.read(task.item(index), Value::checksum_in(blob))?;
-                scene.oracle.hand_out(&value, scene.env)?;
+                scene.oracle.hand_out(task.item(index), &value, scene.env)?;
             }
         }
         reader.end = end;

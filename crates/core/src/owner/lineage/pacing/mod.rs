@@ -51,13 +51,20 @@ pub(in crate::owner) struct FirstRun {
 
 impl FirstRun {
     pub fn new(outputs: &[Output], ran_us: u32, now: Time) -> Self {
-        let bytes: u64 = outputs.iter().map(Output::stored_bytes).sum();
-        let output_kib = bytes.div_ceil(1024).try_into().unwrap_or(u32::MAX);
+        Self::of(outputs.iter().map(Output::stored_bytes).sum(), ran_us, now)
+    }
+
+    pub fn of(output_bytes: u64, ran_us: u32, now: Time) -> Self {
+        let output_kib = output_bytes.div_ceil(1024).try_into().unwrap_or(u32::MAX);
         Self { ended_us: now.micros, ran_us, output_kib }
     }
 
     pub fn ended(self) -> Time {
         Time { micros: self.ended_us }
+    }
+
+    pub fn ran_us(self) -> u32 {
+        self.ran_us
     }
 
     fn began_us(self) -> u64 {

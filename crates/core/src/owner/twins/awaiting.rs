@@ -1,0 +1,518 @@
+//! A twin's first run, in which its original stands in for an attempt.
+//!
+//! The twin asks the lender until the original is ready, and then for its value. A store that has the bytes lists them under the
+//! twin's name too, so none move. They are then accepted like any attempt's outputs, and kept or doubted if the original was.
+//! The original's failure is the twin's.
+//!
+//! If the lender is lost, the twin turns to the original's own original, if it had one. After the last, it *strays*: it runs
+//! its own recipe, or fails if it has none. Its value may then differ from the original's, so the twins that depend on it stray too.
+
+use std::sync::Arc;
+
+use smallvec::{SmallVec, smallvec};
+
+use super::grafting::{self, Container};
+use super::{families, is_stand_in};
+use crate::context::Context;
+use crate::owner::copies::seconds::{self, Goal};
+use crate::owner::copies::{self, securing};
+use crate::owner::lineage::pacing::FirstRun;
+use crate::owner::results::entry::{Stage, Stored, Value};
+use crate::owner::results::{inherited, unread};
+use crate::owner::retries::{failing, rule};
+use crate::owner::state::OwnerState;
+use crate::owner::tasks::ending::RunEnd;
+use crate::owner::tasks::{Phase, stalling};
+use crate::policy::lanes::Ended;
+use crate::services::Services;
+use crate::signal::Asker;
+use crate::{
+    Ancestry, Answer, Cause, CopyId, Digest, Failure, GraftedRecipe, Maturity, Message, Need, NodeId,
+    Original, OriginalBytes, ResultId, Seq, Stop, TaskSeq, TwinMessage,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct Awaiting {
+    /// The task whose output it first came in.
+    pub parent: TaskSeq,
+    /// The outputs whose originals have values, or will have.
+    lent: SmallVec<[Lent; 1]>,
+    /// The others, with the digests that they had.
+    absent: Vec<(Seq, Option<Digest>)>,
+    /// Originals that it no longer asks for. Their answers may still come.
+    given_up: Vec<ResultId>,
+    /// It retains its outputs while their originals are pending, so that a later graft finds them even if they have been dropped.
+    is_retaining: bool,
+    step: Step,
+    ran_us: u32,
+    output_bytes: u64,
+    /// Its originals are known to have finished, so those of the twins that carry it may have read them.
+    is_told: bool,
+    /// Its lender has not answered for long, and has had no verdict.
+    is_lender_silent: bool,
+    /// It has lost a lender. An original further back may have failed only for that, so its failure does not count.
+    has_lost_lender: bool,
+    /// The output that it came in has been undone, so it ends once nothing holds it.
+    is_disowned: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Lent {
+    twin: Seq,
+    /// The one to ask is the first.
+    originals: SmallVec<[ResultId; 1]>,
+    is_located: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Idle,
+    Locating,
+    AskingForValues,
+    /// One for each lent output: its original, and the node that has listed the bytes under the twin's name.
+    Duplicating(Vec<(Original, Option<NodeId>)>),
+    Accepted,
+    Strayed,
+}
+
+impl Awaiting {
+    pub fn new(parent: TaskSeq, recipe: Option<&GraftedRecipe>) -> Self {
+        let (ran_us, output_bytes) = recipe.map_or((0, 0), |recipe| (recipe.ran_us, recipe.output_bytes));
+        Self {
+            parent,
+            lent: SmallVec::new(),
+            absent: Vec::new(),
+            given_up: Vec::new(),
+            is_retaining: false,
+            step: Step::Idle,
+            ran_us,
+            output_bytes,
+            is_told: false,
+            is_lender_silent: false,
+            has_lost_lender: false,
+            is_disowned: false,
+        }
+    }
+
+    /// Adds an output, and returns the originals that the task must hold.
+    pub fn add<'a>(&mut self, twin: Seq, originals: &'a [ResultId], maturity: &Maturity) -> &'a [ResultId] {
+        self.is_told |= !matches!(maturity, Maturity::Pending(_));
+        if let &Maturity::Absent(digest) = maturity {
+            self.absent.push((twin, digest));
+            return &[];
+        }
+        self.lent.push(Lent { twin, originals: originals.into(), is_located: false });
+        originals
+    }
+
+    /// Those that it asks for now.
+    fn originals(&self) -> Vec<ResultId> {
+        self.lent.iter().filter_map(|lent| lent.originals.first()).copied().collect()
+    }
+
+    fn lender(&self) -> Option<crate::OwnerId> {
+        Some(self.lent.first()?.originals.first()?.owner)
+    }
+}
+
+fn awaiting(state: &mut OwnerState, seq: TaskSeq) -> &mut Awaiting {
+    state.twins.awaiting.get_mut(&seq).expect("it is a twin in its first run")
+}
+
+pub(super) fn begin(state: &mut OwnerState, seq: TaskSeq, mut awaiting: Awaiting) {
+    awaiting.is_retaining = !awaiting.is_told;
+    awaiting.lent.iter().filter(|_| awaiting.is_retaining).for_each(|lent| state.results.retain(lent.twin));
+    // If it comes to run, it may return handles too.
+    state.tasks.run(seq).ancestry = Some(Arc::new(Ancestry { hands_over: true, ..Ancestry::default() }));
+    state.twins.families.join(awaiting.parent, awaiting.lender());
+    state.twins.awaiting.insert(seq, awaiting);
+}
+
+fn stop_retaining(OwnerState { twins, results, .. }: &mut OwnerState, seq: TaskSeq) {
+    if let Some(awaiting) = twins.awaiting.get_mut(&seq)
+        && std::mem::take(&mut awaiting.is_retaining)
+    {
+        awaiting.lent.iter().for_each(|lent| results.unretain(lent.twin));
+    }
+}
+
+/// The originals that a pending twin waits for. There are none for any other result.
+pub(super) fn originals_of(state: &OwnerState, twin: Seq) -> &[ResultId] {
+    let awaiting = state.results.task_of(twin).and_then(|task| state.twins.awaiting.get(&task));
+    awaiting.and_then(|it| it.lent.iter().find(|lent| lent.twin == twin)).map_or(&[], |lent| &lent.originals)
+}
+
+/// What the task waits for in place of its inputs, if it is a twin that is not to run.
+pub(in crate::owner) fn awaited_by(state: &OwnerState, seq: TaskSeq) -> Option<Vec<ResultId>> {
+    let awaiting = seq.first_output().is_twin().then(|| state.twins.awaiting.get(&seq)).flatten()?;
+    (!matches!(awaiting.step, Step::Strayed)).then(|| awaiting.originals())
+}
+
+/// Whether the twin is not getting its original's value.
+pub(super) fn is_cut_off(state: &OwnerState, twin: Seq) -> bool {
+    let awaiting = state.results.task_of(twin).and_then(|task| state.twins.awaiting.get(&task));
+    state.twins.all.get(&twin).is_some_and(|it| it.has_strayed)
+        || awaiting.is_some_and(|it| it.is_lender_silent)
+}
+
+/// Moves a waiting twin on. Returns false if the task is to run, as any other does.
+pub(in crate::owner) fn take_over(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    if !seq.first_output().is_twin() {
+        return false;
+    }
+    let Some(Awaiting { step, .. }) = state.twins.awaiting.get(&seq) else { return false };
+    match step {
+        Step::Strayed => return false,
+        Step::Idle => {}
+        _ => return true,
+    }
+    if has_strayed_handle(state, seq) {
+        stray(state, seq, services.cx.now);
+        return false;
+    }
+    // A confined attempt spoils nothing, though the original may be running. Only if that cannot finish is the lender waited for.
+    let task = state.tasks.task(seq);
+    if rule::may_be_confined(task) && !is_stand_in(&task.template) && awaiting(state, seq).is_lender_silent {
+        mark_strayed(state, seq);
+        return false;
+    }
+    let (asker, awaiting) =
+        (Asker::Task { owner: state.results.owner.process, task: seq }, awaiting(state, seq));
+    awaiting.step = Step::Locating;
+    for lent in &mut awaiting.lent {
+        lent.is_located = false;
+        services.locator.ask(lent.originals[0], Need::Copy, asker, &mut services.cx);
+    }
+    if awaiting.lent.is_empty() {
+        accept(state, seq, Vec::new(), services);
+    }
+    true
+}
+
+fn has_strayed_handle(state: &OwnerState, seq: TaskSeq) -> bool {
+    let (parent, task) = (state.twins.awaiting[&seq].parent, state.tasks.get(seq).expect("it has a run"));
+    let own = task.handles().iter().filter(|handle| handle.owner == state.results.owner);
+    own.filter_map(|handle| state.twins.all.get(&handle.seq)).any(|it| it.has_strayed && it.parent == parent)
+}
+
+/// Has the outputs that wait for these twins undone, and keeps later grafts from sharing them.
+fn mark_strayed(state: &mut OwnerState, seq: TaskSeq) {
+    stop_retaining(state, seq);
+    for twin in state.tasks.task(seq).outputs(seq) {
+        state.twins.withdraw(twin);
+        state.twins.all.entry(twin).and_modify(|twin| twin.has_strayed = true);
+        state.waiters.wake(twin);
+    }
+}
+
+fn stray(state: &mut OwnerState, seq: TaskSeq, now: crate::Time) {
+    mark_strayed(state, seq);
+    let awaiting = awaiting(state, seq);
+    let (parent, lender) = (awaiting.parent, awaiting.lender());
+    awaiting.given_up.extend(awaiting.originals());
+    awaiting.lent.clear();
+    awaiting.step = Step::Strayed;
+    state.twins.families.leave(parent, lender, Some(now));
+}
+
+/// An owner has answered for one of the task's handles. Returns the answer, unless that is for an original.
+pub(in crate::owner) fn on_located(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    result: ResultId,
+    answer: Answer,
+    services: &mut Services,
+) -> Option<Answer> {
+    let is_waiting = matches!(state.tasks.phase(seq), Some(Phase::Waiting { .. })) && !state.is_suspended();
+    let Some(awaiting) = state.twins.awaiting.get_mut(&seq) else { return Some(answer) };
+    let Some(lent) = awaiting.lent.iter_mut().find(|lent| lent.originals.first() == Some(&result)) else {
+        return (!awaiting.given_up.contains(&result)).then_some(answer);
+    };
+    if !matches!(awaiting.step, Step::Locating) {
+        return None;
+    }
+    let failure = match answer {
+        // It asks again when it has been restarted.
+        _ if !is_waiting => {
+            awaiting.step = Step::Idle;
+            return None;
+        }
+        Answer::Failed(failure) => failure,
+        Answer::Refused(refusal) => refusal.into_failure(result),
+        Answer::Finished | Answer::Inline(..) | Answer::Stored(_) => {
+            (lent.is_located, awaiting.is_told, awaiting.is_lender_silent) = (true, true, false);
+            if awaiting.lent.iter().all(|lent| lent.is_located) {
+                awaiting.step = Step::AskingForValues;
+                let (node, originals) = (result.owner.node, awaiting.originals());
+                stop_retaining(state, seq);
+                super::ask(
+                    state,
+                    seq,
+                    |name| smallvec![(node, TwinMessage::AskValues(name, originals))],
+                    services,
+                );
+            }
+            return None;
+        }
+    };
+    on_failed(state, seq, result, failure, services);
+    None
+}
+
+fn on_failed(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    original: ResultId,
+    failure: Arc<Failure>,
+    services: &mut Services,
+) {
+    let (has_recipe, may_pass) =
+        (!is_stand_in(&state.tasks.task(seq).template), stalling::may_pass(&failure, &services.cx));
+    let is_loss = matches!(failure.cause, Cause::OwnerLost | Cause::Freed);
+    let is_lenders = is_loss && failure.result == original;
+    let awaiting = awaiting(state, seq);
+    (awaiting.step, awaiting.is_lender_silent) = (Step::Idle, is_lenders && may_pass);
+    if is_lenders && may_pass {
+        state.tasks.task(seq).outputs(seq).for_each(|twin| state.waiters.wake(twin));
+        if has_recipe {
+            return state.twins.resting.push(seq);
+        }
+    } else if is_lenders && awaiting.lent.iter().all(|lent| lent.originals.len() > 1) {
+        let (parent, lost) = (awaiting.parent, awaiting.lender());
+        awaiting.given_up.extend(awaiting.lent.iter_mut().map(|lent| lent.originals.remove(0)));
+        awaiting.has_lost_lender = true;
+        let next = awaiting.lender();
+        state.twins.families.leave(parent, lost, Some(services.cx.now));
+        state.twins.families.join(parent, next);
+        return state.runnable.push_back(seq);
+    } else if !may_pass && (is_lenders || (has_recipe && (is_loss || awaiting.has_lost_lender))) {
+        stray(state, seq, services.cx.now);
+        if has_recipe {
+            return state.runnable.push_back(seq);
+        }
+        // No task has failed. The output that it came in is probably about to be undone.
+        state.tasks.run(seq).is_acknowledged = true;
+    } else if !may_pass {
+        unread::send_acknowledgements(awaiting.originals(), &mut services.cx);
+    }
+    inherited::on_located(state, seq, original, Answer::Failed(failure), services);
+}
+
+pub(super) fn on_values(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    values: Option<Vec<Original>>,
+    services: &mut Services,
+) {
+    let Some(Awaiting { step: Step::AskingForValues, lent, .. }) = state.twins.awaiting.get(&seq) else {
+        return;
+    };
+    let Some(values) = values.filter(|values| values.len() == lent.len()) else {
+        return ask_again_soon(state, seq, &mut services.cx);
+    };
+    let Services { cx, placement, .. } = &*services;
+    let will_last = |node: &&NodeId| !cx.suspicion.is_suspect(**node) && !placement.is_draining(**node);
+    let stored = lent.iter().zip(&values).filter_map(|(lent, value)| match &value.bytes {
+        OriginalBytes::Inline(_) => None,
+        // This node fetches the bytes if none that has them will do.
+        OriginalBytes::Stored(it) => {
+            Some((*it.sources.iter().find(will_last).unwrap_or(&cx.me.node), it.clone(), lent.twin))
+        }
+    });
+    let stored: Vec<_> = stored.collect();
+    let values = values.into_iter().map(|value| (value, None)).collect();
+    if stored.is_empty() {
+        return accept(state, seq, values, services);
+    }
+    awaiting(state, seq).step = Step::Duplicating(values);
+    let messages = |question| {
+        let message = |(node, original, twin)| (node, TwinMessage::Duplicate { question, original, twin });
+        stored.into_iter().map(message).collect()
+    };
+    super::ask(state, seq, messages, services);
+}
+
+pub(super) fn on_duplicated(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    (node, copy): (NodeId, CopyId),
+    is_done: bool,
+    services: &mut Services,
+) {
+    let Some(Awaiting { step: Step::Duplicating(values), lent, .. }) = state.twins.awaiting.get_mut(&seq)
+    else {
+        return;
+    };
+    let Some(place) = lent.iter().position(|lent| is_done && lent.twin == copy.result.seq) else {
+        return ask_again_soon(state, seq, &mut services.cx);
+    };
+    values[place].1 = Some(node);
+    if !state.twins.questions.contains_key(&seq) {
+        let values = std::mem::take(values);
+        accept(state, seq, values, services);
+    }
+}
+
+/// A question has come to nothing, so the twin starts again with locating its originals.
+pub(super) fn ask_again_soon(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    if state.twins.awaiting.contains_key(&seq) {
+        drop_question(state, seq, cx);
+        state.twins.resting.push(seq);
+    }
+}
+
+/// Frees the copies that have been made for a value which will not be accepted.
+fn drop_question(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    state.twins.questions.remove(&seq);
+    let awaiting = awaiting(state, seq);
+    let Step::Duplicating(values) = std::mem::replace(&mut awaiting.step, Step::Idle) else { return };
+    for (Lent { twin, .. }, (value, node)) in awaiting.lent.clone().into_iter().zip(values) {
+        if let (OriginalBytes::Stored(location), Some(node)) = (value.bytes, node) {
+            copies::add_lasting(state, state.results.copy(twin, location.copy.checksum), node, cx);
+        }
+    }
+}
+
+/// Secures the originals' values as the twins', as `ending::accept` does an attempt's outputs.
+fn accept(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    values: Vec<(Original, Option<NodeId>)>,
+    services: &mut Services,
+) {
+    let (owner, task) = (state.results.owner, state.tasks.get(seq).expect("it has a run"));
+    let ended = Ended::alone(services.placement.new_attempt(), owner.task(seq));
+    let must_keep = is_stand_in(&task.template)
+        || values.iter().any(|(value, _)| !value.has_recipe)
+        || task.inputs().iter().any(|&input| state.results.own(input).is_none());
+    let is_doubted = !must_keep && values.iter().any(|(value, _)| value.is_doubted);
+    let handles = finished_handles(state, seq);
+    let run = state.tasks.run(seq);
+    (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
+
+    let awaiting = awaiting(state, seq);
+    awaiting.step = Step::Accepted;
+    if let Some((first, _)) = values.first() {
+        let size = |it: &Original| if let OriginalBytes::Stored(at) = &it.bytes { at.size } else { 0 };
+        (awaiting.ran_us, awaiting.output_bytes) =
+            (first.ran_us, values.iter().map(|(it, _)| size(it)).sum());
+    }
+    let (lent, lender) = (awaiting.lent.clone(), awaiting.lender().unwrap_or(owner));
+    let mut pending = u32::from(grafting::await_handles(state, ended, lender, handles));
+    for (Lent { twin, originals, .. }, (original, node)) in lent.into_iter().zip(values) {
+        let Original { bytes, digest, inner, renames, .. } = original;
+        let node = node.unwrap_or(services.cx.me.node);
+        let value = match bytes {
+            OriginalBytes::Inline(bytes) => Value::Inline(bytes),
+            OriginalBytes::Stored(at) => Value::Stored(Stored::on(node, at.copy.checksum, at.size)),
+        };
+        if state.results.get(twin).is_none() {
+            if let Value::Stored(stored) = value {
+                copies::add_lasting(state, state.results.copy(twin, stored.checksum), node, &mut services.cx);
+            }
+            continue;
+        }
+        if matches!(value, Value::Stored(_)) {
+            state.tasks.task(seq).made_on = services.placement.policy.platforms().of(node);
+        }
+        state.results.set(twin, value, &mut services.cx);
+        state.results.hold(twin);
+        let entry = state.results.entry(twin);
+        (entry.stage, entry.is_seen, entry.is_doubted) = (Stage::Securing(digest), true, is_doubted);
+        if must_keep {
+            // A value may contain its own handle, which it does not hold.
+            let own_name = (!inner.is_empty()).then_some((originals[0], owner.result(twin)));
+            let renames = renames.pairs().iter().copied().chain(own_name).collect();
+            let container = Container { result: twin, inner, renames };
+            pending += securing::secure_value(state, ended, container, Some(lender), services);
+        } else if is_doubted {
+            pending += u32::from(seconds::take(state, twin, Goal::Secure(seq, ended.id), services));
+        }
+    }
+    state.tasks.run(seq).phase = Phase::Securing { runner: owner.node, attempt: ended.id, pending };
+}
+
+/// The unfinished twins among a task's handles whose originals had finished before its own.
+fn finished_handles(state: &OwnerState, seq: TaskSeq) -> Vec<Seq> {
+    let task = state.tasks.get(seq).expect("it has a run");
+    let was_first = |&(place, handle): &(usize, &ResultId)| {
+        let maker = state.results.own(*handle).and_then(|_| state.results.task_of(handle.seq));
+        let maker = maker.and_then(|maker| state.twins.awaiting.get(&maker));
+        maker.is_some_and(|maker| maker.is_told || place < task.inputs().len())
+    };
+    task.handles().iter().enumerate().filter(was_first).map(|(_, handle)| handle.seq).collect()
+}
+
+/// A task's outputs are about to become ready. If they are its originals', so do those that have only a recipe.
+pub(in crate::owner) fn before_commit(state: &mut OwnerState, seq: TaskSeq, now: crate::Time) {
+    let Some(awaiting) = seq.first_output().is_twin().then(|| state.twins.awaiting.get(&seq)).flatten()
+    else {
+        return;
+    };
+    if matches!(awaiting.step, Step::Accepted) {
+        // Rebuilds stand in line by this time, so it must not come before that of any ancestor.
+        state.tasks.task(seq).first_run = FirstRun::of(awaiting.output_bytes, awaiting.ran_us, now);
+        for &(twin, digest) in &awaiting.absent {
+            if let Some(entry) = state.results.get_mut(twin) {
+                (entry.stage, entry.is_seen) = (Stage::Finished(digest), true);
+            }
+        }
+    }
+}
+
+pub(super) fn on_undone(state: &mut OwnerState, seq: TaskSeq) {
+    if let Some(Awaiting { step: step @ Step::Accepted, .. }) = state.twins.awaiting.get_mut(&seq) {
+        *step = Step::Idle;
+    }
+}
+
+pub(super) fn disown(state: &mut OwnerState, seq: TaskSeq) {
+    state.twins.awaiting.entry(seq).and_modify(|awaiting| awaiting.is_disowned = true);
+}
+
+/// Another output is to contain this twin, so it and its ancestors are wanted again.
+pub(super) fn on_shared(state: &mut OwnerState, twin: Seq) {
+    let mut frontier = vec![twin];
+    while let Some(seq) = frontier.pop() {
+        let Some(task) = state.results.task_of(seq) else { continue };
+        if state.twins.awaiting.get_mut(&task).is_some_and(|it| std::mem::take(&mut it.is_disowned)) {
+            let owner = state.results.owner;
+            frontier.extend(
+                state.tasks.task(task).handles().iter().filter(|it| it.owner == owner).map(|it| it.seq),
+            );
+        }
+    }
+}
+
+/// Nothing holds one of the task's results any more.
+pub(in crate::owner) fn on_released(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    if seq.first_output().is_twin()
+        && state.twins.awaiting.get(&seq).is_some_and(|awaiting| awaiting.is_disowned)
+        && !state.tasks.task(seq).outputs(seq).any(|result| state.results.is_held(result))
+    {
+        mark_strayed(state, seq);
+        failing::give_up(state, seq, services);
+    }
+}
+
+pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, end: &RunEnd, services: &mut Services) {
+    let Some(has_accepted) = state.twins.awaiting.get(&seq).map(|it| matches!(it.step, Step::Accepted))
+    else {
+        return;
+    };
+    stop_retaining(state, seq);
+    drop_question(state, seq, &mut services.cx);
+    let awaiting = state.twins.awaiting.remove(&seq).expect("it was just found");
+    let asker = Asker::Task { owner: state.results.owner.process, task: seq };
+    awaiting.given_up.iter().for_each(|&original| services.locator.withdraw(original, Need::Copy, asker));
+    for original in awaiting.originals() {
+        services.locator.withdraw(original, Need::Copy, asker);
+        if let &RunEnd::Failed(Stop::Cancel(how)) = end {
+            services.cx.send(original.owner.node, Message::Cancel(original, how));
+        }
+    }
+    // If it has run beside a silent lender, the original may still be running.
+    let has_overtaken = !has_accepted && awaiting.is_lender_silent;
+    state.twins.families.leave(awaiting.parent, awaiting.lender(), has_overtaken.then_some(services.cx.now));
+    families::end_if_over(state, (awaiting.parent, awaiting.lender()), services);
+}

@@ -1,0 +1,33 @@
+# Handing over returned handles
+
+A handle that a task made died with the task's worker, even after it was returned (known-14). On machines that come and go, that lost whole jobs.
+Now the caller makes its own *twin* of each returned handle, with a copy of its recipe. [The design](../docs/design/handing-over.md) has the steps.
+
+## What else was considered
+
+| Option | Why not |
+|---|---|
+| Move ownership | A result's name contains its owner, and every borrower, store and recipe has that name. All of them would need a forwarding address, which dies with the machine too. |
+| The worker writes the caller's names into its output, from a block of numbers | It cannot rename what a pending child's arguments or a stored `put` already contain. |
+| The core rewrites the bytes | The core does not know the encoding, and a changed value has another checksum, so it could not share its copies. |
+| The task is ready only when its children are | A task that returns a pending graph would hold up its caller, and one that returns a gate's handle would never end. |
+| A twin that loses its lender gives up the parent's attempt | That would also cancel the children that nobody was handed. |
+| A twin of a pending twin asks the first original directly | The twin in the middle and the last could both stray, and run the task twice. So each asks the one before it, and falls back along the chain. |
+
+So bytes never change, and a reader gets a list of renamed handles beside them.
+
+## Why it cannot be the default
+
+This is what stays of known-14: without `hand_over` and off a `--spot` node, a returned handle dies with its worker.
+
+The brief says that the process which creates a handle owns it, and that reads fail within 10 s of the owner's death. The frozen scenarios `owner_worker_killed`,
+`owner_node_restarted` and `owner_node_silent` hold the runtime to that. In each, a plain task on a plain node returns a `put`, finished results and a pending task.
+The driver reads that output, the worker is lost, and every read of those handles must raise `OwnerLostError`. A read that still gives the value after 10 s fails the scenario.
+
+Take a program that makes the same calls and meets the same fault, and whose author wants the values. Up to the read, the runtime sees the same in both. So it gives
+both the same answer, and the scenarios fix that answer. Only something that the scenarios do not say can tell them apart, and `hand_over=True` and `--spot` are that.
+
+The same holds for a task's children that it has not returned: they are its worker's, by the same rule. Their loss costs only time, since the task's retry submits them again.
+A handle that a task gives to an actor or another task, and does not return, is lost to that borrower as the scenario `owner_worker_killed` demands of its "blocked task".
+
+The test is `a_handle_that_a_task_has_returned_outlives_the_tasks_worker`.

@@ -1,0 +1,236 @@
+"""The handles that a task hands over become its caller's, and outlive the task's worker and machine."""
+
+import os
+import pickle
+import signal
+from dataclasses import dataclass
+
+import pytest
+
+import tenure
+from support import KIB, MIB, PATIENCE_S
+from support.clusters import ON_MODEL, SPOT
+from support.processes import is_running
+from support.tasks import add, digest, digest_of, echo, fail, finish, gated, get, lend, make, noise
+from support.trace import eventually
+from tenure.exceptions import OwnerLostError, TaskCancelledError
+
+handing_over = tenure.remote(hand_over=True)
+
+
+def kill(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not is_running(pid), "the worker to end")
+    finish(echo.remote())
+
+
+def strike(node, fault: str) -> None:
+    if fault == "drain":
+        node.process.terminate()
+        assert node.process.wait(PATIENCE_S) == 0
+    else:
+        getattr(node, fault)()
+
+
+@dataclass
+class Box:
+    inside: object
+
+
+@tenure.remote
+def step(trace, state, gate=None):
+    trace.note("step")
+    if gate:
+        trace.stop_at(gate)
+    return state + 1
+
+
+@pytest.mark.parametrize("size", [KIB, MIB], ids=["small", "large"])
+def test_a_put_outlives_its_worker(local, size):
+    pid, handle = get(lend.options(hand_over=True).remote(1, size))
+    kill(pid)
+    assert digest(get(handle)) == get(digest_of.remote(handle)) == digest(noise(1, size))
+
+
+def test_the_job_sets_the_default_and_a_function_overrides_it():
+    tenure.init(num_cpus=2, hand_over=True)
+    pid, handle = get(lend.remote())
+    kill(pid)
+    assert len(get(handle)) == MIB
+    pid, handle = get(lend.options(hand_over=False).remote())
+    kill(pid)
+    with pytest.raises(OwnerLostError):
+        get(handle)
+
+
+def test_a_spot_node_hands_over_unless_the_function_says_otherwise(cluster):
+    cluster.start(**SPOT)
+    pid, handle = get(lend.remote())
+    kill(pid)
+    assert len(get(handle)) == MIB
+    pid, handle = get(lend.options(hand_over=False).remote())
+    kill(pid)
+    with pytest.raises(OwnerLostError):
+        get(handle)
+
+
+def test_handles_are_found_wherever_a_value_has_them(local):
+    @tenure.remote(hand_over=True, num_returns=2)
+    def build():
+        inner = tenure.put(noise(1))
+        outer = tenure.put({"inner": [inner], "result": echo.remote([tenure.put("deep")])})
+        return (os.getpid(), Box(outer), lambda: inner), [inner, bytes(MIB)]
+
+    (pid, box, closure), (again, _) = get(build.remote())
+    kill(pid)
+    outer = get(box.inside)
+    assert outer["inner"][0] == closure() == again
+    assert digest(get(again)) == digest(noise(1))
+    assert get(get(outer["result"])[0]) == "deep"
+
+
+def test_a_task_that_is_given_the_value_gets_the_handles_that_last(local):
+    made = lend.options(hand_over=True).remote(2)
+    kill(get(made)[0])
+    assert get(tenure.remote(lambda pair: digest(tenure.get(pair[1]))).remote(made)) == digest(noise(2))
+    assert get(tenure.remote(lambda it: len(tenure.get(tenure.get(it[0])[1]))).remote([made])) == MIB
+    assert len(get(pickle.loads(pickle.dumps(get(made)[1])))) == MIB
+
+
+def test_a_handle_inside_an_exception_is_handed_over(local):
+    @handing_over
+    def give_up():
+        raise ValueError(os.getpid(), tenure.put("partial"))
+
+    with pytest.raises(ValueError) as raised:
+        get(give_up.remote())
+    pid, handle = raised.value.cause.args
+    kill(pid)
+    assert get(handle) == "partial"
+
+
+def test_a_handle_that_a_generator_yields_is_handed_over(local):
+    @handing_over
+    def shards():
+        yield os.getpid(), tenure.put("shard")
+
+    ((pid, handle),) = get(list(shards.remote()))
+    kill(pid)
+    assert get(handle) == "shard"
+
+
+def test_the_callers_own_handle_comes_back_as_it_is(local):
+    handle = tenure.put(1)
+    assert get(echo.options(hand_over=True).remote([handle])) == [handle]
+
+
+def test_the_task_is_ready_before_its_children_and_they_run_once(local, trace):
+    @handing_over
+    def plan():
+        return step.remote(trace, step.remote(trace, noise(0), "gate"))
+
+    last = get(plan.remote())
+    trace.wait_for("gate")
+    trace.open("gate")
+    assert digest(get(last)) == digest(noise(0) + 2)
+    assert trace.count("step") == 2
+
+
+def test_pending_tasks_outlive_their_submitter_with_what_they_carry(local, trace):
+    @handing_over
+    def plan():
+        captured, listed = tenure.put(10), tenure.put(100)
+        total = tenure.remote(lambda first, rest: first + tenure.get(rest[0]) + tenure.get(captured))
+        return os.getpid(), total.remote(gated.remote(trace, "gate", 1), [listed])
+
+    pid, total = get(plan.remote())
+    trace.wait_for("gate")
+    os.kill(pid, signal.SIGKILL)
+    trace.open("gate")
+    assert get(total) == 111
+
+
+def test_a_childs_exception_reaches_the_caller(local):
+    handle = get(handing_over(lambda: add.remote(fail.remote(KeyError("mine")), 1)).remote())
+    with pytest.raises(KeyError, match="mine"):
+        get(handle)
+
+
+def test_cancelling_a_handed_over_task_stops_it(local, trace):
+    handle = get(handing_over(lambda: gated.remote(trace, "gate")).remote())
+    pid = trace.wait_for("gate").pid
+    tenure.cancel(handle, force=True)
+    with pytest.raises(TaskCancelledError):
+        get(handle)
+    eventually(lambda: not is_running(pid), "the task to stop")
+
+
+def test_handles_pass_up_through_every_level(local, trace):
+    @handing_over
+    def descend(depth):
+        trace.note("descend")
+        own = [tenure.put(depth), make.remote(trace, depth)]
+        return own + (tenure.get(descend.remote(depth - 1)) if depth else [])
+
+    handles = get(descend.remote(3))
+    finish(*handles)
+    for note in trace.notes("descend"):
+        kill(note.pid)
+    assert get(handles[::2]) == [3, 2, 1, 0]
+    assert list(map(digest, get(handles[1::2]))) == [digest(noise(depth)) for depth in (3, 2, 1, 0)]
+    assert (trace.count("descend"), trace.count("make")) == (4, 4)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "drain"])
+def test_puts_results_and_pending_tasks_outlive_their_makers_machine(cluster, trace, fault):
+    anywhere = step.options(**ON_MODEL)
+
+    @tenure.remote(**ON_MODEL)
+    def plan():
+        trace.note("plan")
+        start = tenure.put(noise(0))
+        done = anywhere.remote(trace, anywhere.remote(trace, start))
+        random = tenure.remote(keep=True, **ON_MODEL)(lambda: os.urandom(MIB)).remote()
+        finish(done, random)
+        pending = anywhere.remote(trace, anywhere.remote(trace, done, "gate"))
+        return tenure.put([start]), done, pending, random, digest(tenure.get(random))
+
+    node = cluster.start_model(**SPOT)
+    nested, done, pending, random, expected = get(plan.remote())
+    trace.wait_for("gate")
+    cluster.start_model()
+    if fault == "drain":
+        trace.open("gate")
+    strike(node, fault)
+    trace.open("gate")
+
+    assert digest(get(pending)) == digest(noise(0) + 4)
+    assert digest(get(done)) == digest(noise(0) + 2)
+    assert digest(get(get(nested)[0])) == digest(noise(0))
+    assert digest(get(random)) == expected
+    assert trace.count("plan") == 1
+    assert fault != "drain" or trace.count("step") == 4
+
+
+def test_a_result_on_another_machine_is_not_made_again(cluster, trace):
+    maker, holder = cluster.start(2, **SPOT)
+    elsewhere = make.options(**holder.pin)
+    handle = get(tenure.remote(**maker.pin)(lambda: elsewhere.remote(trace, 1)).remote())
+    finish(handle)
+    maker.kill()
+    assert digest(get(handle)) == digest(noise(1))
+    assert trace.count("make") == 1
+
+
+def test_originals_and_twins_are_reclaimed(cluster, trace):
+    cluster.start(2, **SPOT)
+    plan = tenure.remote(lambda seed: [tenure.put(noise(seed)), step.remote(trace, make.remote(trace, seed))])
+    handles = get([plan.remote(seed) for seed in range(8)])
+    finish(*(handle for pair in handles for handle in pair))
+    del handles
+    cluster.wait_until_empty()
+
+
+OPEN_CASES = {"test_a_handle_that_a_generator_yields_is_handed_over": "known-14"}
+
+EXPECTED_ERRORS = {"test_a_handle_that_a_generator_yields_is_handed_over": "has died or left"}
