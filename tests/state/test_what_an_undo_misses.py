@@ -81,6 +81,25 @@ def test_a_set_up_that_runs_once_is_not_repeated_after_an_undo(count_workers, ca
     count_workers(SHIFT + textwrap.dedent(SET_UPS[case]))
 
 
+@pytest.mark.parametrize(
+    ("step", "read"),
+    [("ROWS.append(1)", "len(ROWS)"), ("math.tau += 1", "math.tau")],
+    ids=["a local variable", "a patch of a library"],
+)
+def test_a_flag_is_not_undone_if_what_it_guards_lasts(count_workers, step, read):
+    source = f"""
+        import math
+        READY, ROWS = False, []
+        def work(number):
+            global READY
+            if not READY:
+                {step}
+                READY = True
+            return {read}
+        """
+    count_workers(source, "tenure.local('HOME.ROWS')" * ("ROWS" in step))
+
+
 CHANGES = {
     "control": ("TABLE = {}", "len(TABLE)", "TABLE[number] = 1"),
     "a registration": (

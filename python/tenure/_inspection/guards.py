@@ -3,9 +3,11 @@
 A library may keep the effect of a set-up inside itself, where no undo reaches. To undo the variable alone
 would then repeat the set-up, or skip one that is due. So a variable is a guard if it steers a function that
 can get at such a library. It steers a function that tests it, that tests the result of another which reads
-it, or that both reads and changes it. A wrong "yes" only costs a worker.
+it, or that both reads and changes it. A `local` variable lasts as a library's state does.
+A wrong "yes" only costs a worker.
 """
 
+import functools
 from collections.abc import Container, Iterable
 from types import CodeType, FunctionType
 
@@ -18,7 +20,8 @@ _MEMOS = "flag", "keyed", "singleton"
 
 
 class Guards:
-    def __init__(self, functions: Iterable[FunctionType]) -> None:
+    def __init__(self, functions: Iterable[FunctionType], lasting: Iterable[str]) -> None:
+        """`lasting` has the last parts of the names of the variables that are never undone."""
         self._users: dict[str, list[tuple[CodeType, FunctionType]]] = {}
         """By word, the code that mentions it, with the function that the code is a part of."""
         for function in {id(it): it for it in functions}.values():
@@ -26,7 +29,11 @@ class Guards:
                 for word in data_flow.words_in(code):
                     self._users.setdefault(word, []).append((code, function))
         self._answers: dict[object, bool] = {}
-        self._behind: dict[str, Uses] = {}
+        self._lasting = {
+            word
+            for word in self._users.keys() & lasting
+            if any(word in data_flow.words_written_by(code) for code, _ in self._users[word])
+        }
 
     def covers(self, change: Change, trusts_memos: bool = False) -> bool:
         """Whether the change is to a guard, or inside one. A change to a memo's result is to none."""
@@ -43,19 +50,22 @@ class Guards:
             self._answers[key] = (
                 any(data_flow.calls_a_parameter(code) for code, _ in steered)
                 or (bool(steered) and _uses_of(steered, change.holder, change.old).may_set_up)
+                or (bool(self._lasting) and self._may_fill_what_lasts(words, trusted))
                 or (not trusts_memos and _uses_of(tables).calls_a_set_up)
             )
         return self._answers[key]
 
-    def may_follow(self, lasting: Iterable[str], changes: set[Trace]) -> bool:
+    def may_follow_what_lasts(self, changes: list[Change]) -> bool:
         """Whether a variable that is never undone may say that one of these changes has been made."""
-        for word in self._users.keys() & lasting:
-            if word not in self._behind:
-                is_filled = any(word in data_flow.words_written_by(code) for code, _ in self._users[word])
-                self._behind[word] = _uses_of(self._testers_of(word, ("flag",)) if is_filled else [])
-            if self._behind[word].covers(changes):
-                return True
-        return False
+        return bool(self._lasting) and self._behind_lasting.covers(it.trace for it in changes)
+
+    @functools.cached_property
+    def _behind_lasting(self) -> Uses:
+        return _uses_of([it for word in self._lasting for it in self._testers_of(word, ("flag",))])
+
+    def _may_fill_what_lasts(self, words: Iterable[str], trusted: tuple[str, ...]) -> bool:
+        testers = [it for word in words for it in self._testers_of(word, trusted)]
+        return not self._lasting.isdisjoint(_uses_of(testers).words)
 
     def _users_of(self, word: str, trusted: tuple[str, ...]) -> list[tuple[CodeType, FunctionType]]:
         return [it for it in self._users.get(word, ()) if not _has_memo(it[0], word, trusted)]

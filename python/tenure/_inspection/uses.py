@@ -14,6 +14,7 @@ from typing import Any
 
 from tenure._inspection import modules, reach
 from tenure._inspection.digests import built_in_declarations
+from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.digests.contents import ATOMS
 from tenure._inspection.digests.definitions import is_definition, is_remote
 from tenure._inspection.digests.ledger import SETTING, Trace
@@ -60,6 +61,7 @@ class Uses:
         """With `only_reads`, it leaves out what the code only adds to, such as a log or a count."""
         self._words_in = data_flow.words_read_by if only_reads else data_flow.words_in
         self.words, self._ids, self._packages = set[str](), set[int](), set[str]()
+        self._patches_a_library = False
         self._called_for_effect = set[str]()
         """The packages that a statement calls and takes no result from."""
         self._owners: list[Mapping[str, Any]] = []
@@ -90,12 +92,12 @@ class Uses:
     @property
     def may_set_up(self) -> bool:
         """Whether it uses a library that may keep something which no check sees."""
-        return any(map(self._may_keep_something, self._packages))
+        return self._patches_a_library or any(map(self._may_keep_something, self._packages))
 
     @property
     def calls_a_set_up(self) -> bool:
         """Whether it calls such a library just for the effect."""
-        return any(map(self._may_keep_something, self._called_for_effect))
+        return self._patches_a_library or any(map(self._may_keep_something, self._called_for_effect))
 
     def _may_keep_something(self, package: str) -> bool:
         exceptions = built_in_declarations.KEEP_NOTHING.get(package)
@@ -117,6 +119,8 @@ class Uses:
             return [vars(value)]
         if is_remote(kind):
             return [value._function.function]
+        if kind is MemoTable:  # What tasks have stored comes from code that it has met.
+            return [*itertools.islice(value.copy().values(), max(len(value) - len(value.of_tasks), 0))]
         if not issubclass(kind, type | ModuleType):
             return []
         members, is_class = namespace_of(value), issubclass(kind, type)
@@ -142,9 +146,15 @@ class Uses:
             self._owners.append(namespace)
         imported = _imported_by(function)
         self._packages.update(_package_of(it) for it in imported if not _is_job(it))
-        for name in set[str]().union(*(data_flow.called_for_effect_by(it).names for it in codes)):
+
+        def libraries_of(name: str) -> list[str]:
             homes = [_home_of(namespace[name])] if name in namespace else imported
-            self._called_for_effect.update(_package_of(it) for it in homes if not _is_job(it))
+            return [_package_of(it) for it in homes if not _is_job(it)]
+
+        for each in codes:
+            self._called_for_effect.update(*map(libraries_of, data_flow.called_for_effect_by(each).names))
+            patched = (it for it in data_flow.patched_by(each) if is_definition(type(namespace.get(it, sys))))
+            self._patches_a_library |= any(map(libraries_of, patched))
         named = cells | {it: namespace.get(it) for it in bytecode.names_in(code)}
         return [*parts, *map(sys.modules.get, imported), *(it for name, it in named.items() if name in words)]
 

@@ -126,15 +126,25 @@ def words_written_by(code: CodeType) -> frozenset[str]:
 def called_for_effect_by(code: CodeType) -> Inputs:
     """The globals, imports and parameters that its statements call, or call a method of, and do no more."""
     steps = steps_of(code)
-    imported = {
-        then.argument: it.argument
-        for it, then in itertools.pairwise(steps)
-        if it.action == "import" and then.action == "store local"
-    }
     calls = (it for it, then in itertools.pairwise(steps) if (it.action, then.action) == ("call", "drop"))
-    roots = [
-        it for each in calls if _method_of(each, steps) not in _MUTATORS for it in target_of(each, steps)[:1]
-    ]
+    return _roots_of(code, [it for it in calls if _method_of(it, steps) not in _MUTATORS])
+
+
+@functools.lru_cache(maxsize=4096)
+def patched_by(code: CodeType) -> frozenset[str]:
+    """The globals and imports whose attributes it assigns, as in `numpy.mean = ...`."""
+    steps = steps_of(code)
+    calls = {it.start for it in steps if it.action == "call"}
+    return _roots_of(
+        code, [it for it in steps if it.action == "store attribute" and it.start not in calls]
+    ).names
+
+
+def _roots_of(code: CodeType, uses: list[Step]) -> Inputs:
+    steps = steps_of(code)
+    pairs = itertools.pairwise(steps)
+    imported = {then.argument for it, then in pairs if (it.action, then.action) == ("import", "store local")}
+    roots = [it for each in uses for it in target_of(each, steps)[:1]]
     names = (it.argument for it in roots if it.action == "global" or it.argument in imported)
     return Inputs(frozenset(names), frozenset(it.argument for it in roots).intersection(parameters_of(code)))
 

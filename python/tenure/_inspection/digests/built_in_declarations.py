@@ -144,9 +144,7 @@ RANDOM_GENERATORS = {
 """In a worker, `draws` watches their states and sets them back. The ledger sees only their identity."""
 
 KEEP_NOTHING = {
-    **dict.fromkeys(
-        ("abc", "argparse", "array", "bisect", "builtins", "cmath", "collections", "contextlib"), ""
-    ),
+    **dict.fromkeys(("abc", "argparse", "array", "bisect", "cmath", "collections", "contextlib"), ""),
     **dict.fromkeys(
         ("copy", "csv", "dataclasses", "datetime", "decimal", "enum", "fractions", "functools"), ""
     ),
@@ -158,6 +156,7 @@ KEEP_NOTHING = {
     **dict.fromkeys(("genericpath", "zoneinfo", "dateutil", "numpy", "pandas", "polars", "scipy"), ""),
     **dict.fromkeys(("sklearn", "statsmodels", "tenure", "tqdm"), ""),
     **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
+    "builtins": "setattr",
     "logging": "addFilter addHandler",
     "pyarrow": "register_extension_type",
     "QuantLib": "setValue",
