@@ -260,6 +260,21 @@ def test_a_task_that_puts_its_change_back_finds_no_entry_from_before_that(run):
     run(MEMOS["a dict"], "RATE += number; found = get()[0]; RATE = 1; return found")
 
 
+def test_a_worker_fills_the_memo_of_a_module_that_it_imports_after_the_package(script, tmp_path):
+    (tmp_path / "desk").mkdir()
+    (tmp_path / "desk/__init__.py").write_text("def name(): return 'desk'")
+    (tmp_path / "desk/market.py").write_text(MEMOS["a singleton"].replace("fill()", "[1]"))
+    script("""
+        import tenure, desk.market
+        from desk import name
+        desk.market.get()
+        def work():
+            from desk import market
+            return market.get()
+        assert tenure.get(tenure.remote(lambda: (name(), work())).remote()) == ("desk", [1])
+        """).succeed()
+
+
 def test_a_child_has_the_entries_of_its_parent(run):
     child = "tenure.get(tenure.remote(lambda: get(1)).remote()) if tenure.is_initialized() else get(1)"
     run("import tenure\n" + MEMOS["a dict"], f"return get(number), {child}")

@@ -40,9 +40,15 @@ def _memos_of(job: dict[str, ModuleType]) -> list[memos.Memo]:
     return memos.memos_in(variables, modules.is_job)
 
 
+def _module_of(memo: str) -> str:
+    """It is empty while only a package above that module has been imported."""
+    module, path = modules.split(memo)
+    return "" if modules.read((module, path.partition(".")[0])) is modules.ABSENT else module
+
+
 def of_caller(job: dict[str, ModuleType], inherited: Filled) -> Filled:
     found = _memos_of(job)
-    keys = {name: it for name, it in inherited.keys.items() if modules.split(name)[0] not in job}
+    keys = {name: it for name, it in inherited.keys.items() if _module_of(name) not in job}
     for memo in (it for it in found if not declarations.is_local(it.name)):
         if memo.shape.kind == "singleton" and memo.read() is not None:
             keys[memo.name] = (None,)
@@ -103,12 +109,8 @@ class Repeater:
         return any(self._repeated.get(it) != filled.keys.get(it) for it in self._loaded(filled))
 
     def _loaded(self, filled: Filled) -> list[str]:
-        names = (
-            it
-            for it in {*filled.keys, *self._repeated}
-            if (module := modules.split(it)[0]) and modules.is_job(module)
-        )
-        return [it for it in names if modules.is_ready(sys.modules[modules.split(it)[0]])]
+        homes = ((it, _module_of(it)) for it in {*filled.keys, *self._repeated})
+        return [it for it, module in homes if modules.is_job(module) and modules.is_ready(sys.modules[module])]
 
     def repeat(self, filled: Filled) -> None:
         if not self.is_due(filled):
