@@ -53,6 +53,7 @@ A narrower rule can always catch one more spelling, such as a setter that calls 
 
 **known-25, a task's change inside a Python library.** The same library, and a task that calls `native.load()` and `mark()`. To keep the variable gives B's next task another price than a fork has. To undo it makes A's next task load twice in one process.
 To replace the worker is right for both. But each fresh worker's first task fills the libraries' caches again, so no worker would ever run a second task. That is `max_calls=1`, and the way round.
+To watch the libraries at all has a cost too. A ledger of the 955 Python modules behind NumPy, pandas and `scipy.stats` took 3.1 s of CPU to open, which each worker would pay, and 41 ms to find a change (one run).
 
 **draws-2.** A task passes a variable to a library, as in `lib.f(COUNT)` or `helper(READY)`, and changes that variable. In program A the call shifts native state if it is given the first value. In program B it computes a price from it.
 A needs a new worker, and B is a task that sets `config.RATE` and prices with PyTorch, which must not cost an import of PyTorch each time. The runtime sees the same values and the same native call.
@@ -60,10 +61,20 @@ To keep the variable, as Ray does, is right for A, and gives B's next task the w
 
 **ledger-42.** Two tasks each do `RATE = 2; ...; RATE = 1` and read a filled singleton. One reads it between the assignments, and the other after them. At every moment at which the runtime has control, the two have the same state.
 The first needs a new entry, and the second must not lose it. To tell them apart takes a check of the modules at each read of a cache. A singleton's read can be seen only by tracing every call for the whole job,
-and a check takes from 0.3 µs to milliseconds where a hit takes 0.04 µs. To drop the entry whenever any code *could* assign the variable would end the caching of everything that reads a configuration.
+and a check takes from 0.3 µs to milliseconds where a hit takes 0.04 µs. A dict or an `lru_cache` does have a hook for its hits, but a memoized recursion makes millions of those.
+Nor can the checks be kept for code that can make the change. The two assignments may be inside any function that is given the configuration, such as `mock.patch.dict` or a native one. So that is every task that passes its configuration on.
 
 **ledger-41.** A variable takes 10 ms to check, and an item takes 1 µs. In batch A no item changes it. In batch B item 5 adds one to a cell, and item 7 subtracts it. Before item 5 and after item 7 the two processes are the same.
 So only a check after each item tells them apart, which makes A ten thousand times slower. Assignments, settings and every variable that is quick to check are now checked after each item.
+Where the kernel lists written pages, that covers arrays and containers of any size. So what is left is a large variable without that feature, or a library's object that only its reducer can read, whose memory is not known.
 
 **Seeds that come from a counter (rule 8).** A task seeds from `f(COUNT)` and advances `COUNT`, by code that `seed_sites.py` does not follow, or in a generator of its own. Every task then has the numbers that a fork has, which is the reference.
 One author wants other numbers in each task. Another seeds every task alike on purpose, and counts calls, with `f` a native function that ignores its argument. The two look alike, and the second must not be refused.
+
+### The second reading
+
+| Proof | Verdict |
+|---|---|
+| draws-2, and the seeds from a counter | They hold. |
+| known-25 and known-26 | They hold where the variable steers native code. They are refuted for a library with no native call on that path, whose variable could be sent or undone. Those rows stay. |
+| ledger-41 and ledger-42 | They first held only in part: a watch on pages sees a write to an array, and a dict's hit has a hook. The last sentences of each proof answer that. |

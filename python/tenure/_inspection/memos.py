@@ -36,8 +36,12 @@ class Memo(NamedTuple):
         is_global = self.shape.variable[-1][0] == "global"
         return (self.holder if is_global else namespace_of(self.holder)).get(self.shape.name, ABSENT)
 
+    @property
+    def empty_value(self) -> object:
+        return False if self.shape.kind == "flag" else None
+
     def is_empty(self) -> bool:
-        return self.read() is (False if self.shape.kind == "flag" else None)
+        return self.read() is self.empty_value
 
     def write(self, value: object) -> None:
         if (kind := self.shape.variable[-1][0]) == "cell":
@@ -139,7 +143,7 @@ def is_mentioned_elsewhere(memo: Memo, functions: Iterable[FunctionType]) -> boo
                 it is memo.holder for it in function.__closure__ or ()
             ):
                 return True
-        elif name in _words_of(function.__code__):
+        elif name in bytecode.names_in(function.__code__) or name in bytecode.strings_in(function.__code__):
             own = memo.function.__code__
             codes = (it for it in bytecode.with_inner(function.__code__) if it is not own and it != own)
             ways = set[str]().union(*(_ways_of_mention(it).get(name, ()) for it in codes))
@@ -149,11 +153,6 @@ def is_mentioned_elsewhere(memo: Memo, functions: Iterable[FunctionType]) -> boo
             if ways:
                 return True
     return False
-
-
-@functools.lru_cache(maxsize=1 << 16)
-def _words_of(code: CodeType) -> frozenset[str]:
-    return bytecode.names_in(code) | bytecode.strings_in(code)
 
 
 @functools.lru_cache(maxsize=4096)

@@ -50,10 +50,6 @@ def check_modules(names: Iterable[str]) -> None:
     _add(_checked_modules, names)
 
 
-def checked_packages() -> frozenset[str]:
-    return frozenset(_checked_packages)
-
-
 def _add(checked: set[str], names: Iterable[str]) -> None:
     global version
     if new := set(names) - checked:

@@ -77,21 +77,6 @@ def attributes_handed_on_by(code: CodeType) -> frozenset[str]:
     return frozenset(found)
 
 
-def attributes_of_self(code: CodeType) -> set[str] | None:
-    """Those that a method uses. `None` if it may use its object in any other way, as by passing it on."""
-    if not code.co_argcount or code.co_varnames[0] in code.co_cellvars or "super" in code.co_names:
-        return None
-    own, found = code.co_varnames[0], set[str]()
-    for step, following in itertools.pairwise(dis.get_instructions(code)):
-        # From Python 3.13, one instruction may name two variables.
-        *others, last = step.argval if "FAST" in step.opname and type(step.argval) is tuple else [step.argval]
-        if "FAST" in step.opname and own in (*others, last):
-            if own in others or following.opname not in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"):
-                return None
-            found.add(following.argval)
-    return found
-
-
 class Step(NamedTuple):
     """An instruction, in words that are the same for every version of Python."""
 

@@ -83,7 +83,7 @@ class Singleton(Store):
         return []
 
     def drop(self, last: int) -> None:
-        self._memo.write(None)
+        self._memo.write(self._memo.empty_value)
         self._ledger.accept()
 
     def is_set_up(self) -> bool:
