@@ -137,6 +137,20 @@ MEMOS = {
             return wrapper
         get = memoize(fill)
         """,
+    "a decorator with keywords": """
+        import time
+        def memoize(function):
+            seen = {}
+            def wrapper(*args, **kwargs):
+                key = args, tuple(sorted(kwargs.items()))
+                if key not in seen:
+                    time.sleep(0)
+                    seen[key] = function(*args, **kwargs)
+                return seen[key]
+            return wrapper
+        load = memoize(fill)
+        def get(): return load(key=0)
+        """,
     "a class's dict": """
         class Curves:
             _known = {}
@@ -273,6 +287,18 @@ def test_a_worker_fills_the_memo_of_a_module_that_it_imports_after_the_package(s
             return market.get()
         assert tenure.get(tenure.remote(lambda: (name(), work())).remote()) == ("desk", [1])
         """).succeed()
+
+
+def test_a_memo_of_quantlib_curves_that_each_task_fills_under_its_date_costs_no_worker(count_workers):
+    source = """
+        import QuantLib as ql
+        CURVES, DAY = {}, ql.Date(8, 1, 2020)
+        def work(number):
+            ql.Settings.instance().evaluationDate = DAY + number
+            if "EUR" not in CURVES: CURVES["EUR"] = ql.FlatForward(0, ql.TARGET(), 0.01, ql.Actual360())
+            return CURVES["EUR"].discount(DAY + 99), len(CURVES)
+        """
+    assert count_workers(source) == 1
 
 
 def test_a_child_has_the_entries_of_its_parent(run):

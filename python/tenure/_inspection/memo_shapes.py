@@ -12,8 +12,8 @@ from typing import Any, Literal, NamedTuple
 from tenure._interpreter import bytecode
 from tenure._interpreter.bytecode import Step
 
-_LOGGING = frozenset({"logging", "print", "warnings", "debug", "error", "info", "warn", "warning"})
-"""A call whose target has one of these names only tells a person something."""
+_LOGGING = frozenset({"logging", "print", "sleep", "warnings", "debug", "error", "info", "warn", "warning"})
+"""A call whose target has one of these names only tells a person something, or waits."""
 _OF_A_WHOLE_KEY = {"frozenset", "items", "sorted", "tuple"}
 """A key that is made with these, or with a plain f-string, still has all of each argument."""
 _IGNORED = "COPY", "POP_EXCEPT", "SWAP", "nothing"
@@ -115,7 +115,9 @@ class _Fill:
         if len(key) == len(stores) == 1 and stores[0] < test and key[0][1] not in self._parameters:
             key, value = self._key_before(stores[0]), self._steps[stores[0] - 1]
             parts = [it for it in self._steps[: stores[0]] if value.contains(it)]
-            whole |= {it.argument for it in parts if it.action == "local" and all(map(_loses_nothing, parts))}
+            variables = [it[:2] for it in parts if it.action == "local" and all(map(_loses_nothing, parts))]
+            whole |= {name for _, name in variables}
+            key = (*variables, value[:2]) if value[:2] == ("tuple", len(variables)) else key
         if [action for action, _ in key] == ["constant"]:
             return (), whole
         names = [name for action, name in key if action != "tuple"]

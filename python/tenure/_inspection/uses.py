@@ -6,6 +6,7 @@ looks names up, as with `getattr` or `globals`, gets them all. So it may list to
 
 import gc
 import itertools
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterable, Mapping
@@ -155,7 +156,11 @@ class Uses:
             self._called_for_effect.update(*map(libraries_of, data_flow.called_for_effect_by(each).names))
             patched = (it for it in data_flow.patched_by(each) if is_definition(type(namespace.get(it, sys))))
             self._patches_a_library |= any(map(libraries_of, patched))
-        named = cells | {it: namespace.get(it) for it in bytecode.names_in(code)}
+        # A library may look up a name in a string, as `frame.query("a > @LIMIT")` does.
+        texts = bytecode.strings_in(code) & words - {function.__doc__}
+        self.words |= (quoted := namespace.keys() & re.findall(r"\w+", " ".join(texts)))
+        words |= quoted
+        named = cells | {it: namespace.get(it) for it in bytecode.names_in(code) | quoted}
         return [*parts, *map(sys.modules.get, imported), *(it for name, it in named.items() if name in words)]
 
 
@@ -176,5 +181,6 @@ def _home_of(value: object) -> object:
 
 
 def _package_of(module: object) -> str:
-    """The native half of a standard module counts as that module."""
-    return str(module).partition(".")[0].lstrip("_")
+    """The native half of a standard module counts as that module, and a tool for bindings as none."""
+    package = str(module).partition(".")[0].lstrip("_")
+    return "builtins" if package.startswith(("cython_", "pybind11_", "swig_runtime")) else package

@@ -110,7 +110,9 @@ class Repeater:
 
     def _loaded(self, filled: Filled) -> list[str]:
         homes = ((it, _module_of(it)) for it in {*filled.keys, *self._repeated})
-        return [it for it, module in homes if modules.is_job(module) and modules.is_ready(sys.modules[module])]
+        return [
+            it for it, module in homes if modules.is_job(module) and modules.is_ready(sys.modules[module])
+        ]
 
     def repeat(self, filled: Filled) -> None:
         if not self.is_due(filled):
@@ -148,9 +150,11 @@ def _fill(memo: memos.Memo, keys: tuple[object, ...]) -> None:
     dict.update(table, wanted)
 
 
-def _call(memo: memos.Memo, values: dict[str, object]) -> None:
+def _call(memo: memos.Memo, values: dict[str, Any]) -> None:
     """It raises if the function needs an argument that is not in the key."""
     signature = inspect.signature(memo.function, follow_wrapped=False)
     call = signature.bind_partial(*memo.receiver)
-    call.arguments.update(values)
+    for name, value in values.items():  # A key has the items of `**kwargs`.
+        is_starred = signature.parameters[name].kind is inspect.Parameter.VAR_KEYWORD
+        call.arguments[name] = dict(value) if is_starred else value
     memo.function(*call.args, **call.kwargs)
