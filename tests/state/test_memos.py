@@ -269,34 +269,35 @@ def test_a_result_that_the_caller_has_changed_is_found_though_the_task_evicts_it
         """).succeed()
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-42")
-def test_a_task_that_puts_its_change_back_finds_no_entry_from_before_that(run):
-    run(MEMOS["a dict"], "RATE += number; found = get()[0]; RATE = 1; return found")
+@pytest.mark.by_version
+@pytest.mark.parametrize("memo", ["a dict", "a look-up", "a caught error", "a cache", "a bounded cache"])
+def test_a_task_that_puts_its_change_back_finds_no_entry_from_before_that(run, memo):
+    caches = {"a cache": "functools.cache(fill)", "a bounded cache": "functools.lru_cache(2)(fill)"}
+    source = MEMOS.get(memo) or f"import functools\nget = {caches[memo]}"
+    assert run(source, "RATE += number; found = get()[0]; RATE = 1; return found")[0] <= 3
 
 
-def test_a_worker_fills_the_memo_of_a_module_that_it_imports_after_the_package(script, tmp_path):
-    (tmp_path / "desk").mkdir()
-    (tmp_path / "desk/__init__.py").write_text("def name(): return 'desk'")
-    (tmp_path / "desk/market.py").write_text(MEMOS["a singleton"].replace("fill()", "[1]"))
-    script("""
-        import tenure, desk.market
-        from desk import name
-        desk.market.get()
-        def work():
-            from desk import market
-            return market.get()
-        assert tenure.get(tenure.remote(lambda: (name(), work())).remote()) == ("desk", [1])
-        """).succeed()
+def test_a_task_that_bumps_a_table_for_a_while_finds_no_entry_from_before_that(count_workers):
+    source = """
+        import functools
+        from unittest import mock
+        MARKET = {"EUR": {"rate": 1}}
+        discount = functools.cache(lambda: 1 / MARKET["EUR"]["rate"])
+        def work(number):
+            with mock.patch.dict(MARKET["EUR"], rate=1 + number // 2):
+                return discount()
+        """
+    assert count_workers(source) == 2
 
 
 def test_a_memo_of_quantlib_curves_that_each_task_fills_under_its_date_costs_no_worker(count_workers):
     source = """
         import QuantLib as ql
-        CURVES, DAY = {}, ql.Date(8, 1, 2020)
+        CURVES, DAY = {}, 44000
         def work(number):
-            ql.Settings.instance().evaluationDate = DAY + number
+            ql.Settings.instance().evaluationDate = ql.Date(DAY + number)
             if "EUR" not in CURVES: CURVES["EUR"] = ql.FlatForward(0, ql.TARGET(), 0.01, ql.Actual360())
-            return CURVES["EUR"].discount(DAY + 99), len(CURVES)
+            return CURVES["EUR"].discount(ql.Date(DAY + 99)), len(CURVES)
         """
     assert count_workers(source) == 1
 

@@ -84,7 +84,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<listing_watch::ListingWatch>()?;
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
-    module.add_function(wrap_pyfunction!(observed::observe_misses, module)?)?;
+    module.add_function(wrap_pyfunction!(observed::observe_cache, module)?)?;
     module.add_class::<signs::Signs>()?;
     module.add_class::<twister::Twister>()?;
     module.add_class::<graph::Encoder>()?;

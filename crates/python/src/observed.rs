@@ -1,4 +1,5 @@
 //! Shows Python each result that a function under `functools.lru_cache` computes, before its caller can change it.
+//! Before each look-up it also checks that what the function reads has not changed.
 //!
 //! A wrapper in Python would halve the depth to which a cached function can recurse, and would show in tracebacks.
 #![allow(unsafe_code)]
@@ -8,10 +9,23 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
+use crate::signs::Signs;
+
+/// The native function that looks up a call's arguments in a cache.
+type LookUp =
+    unsafe extern "C" fn(*mut ffi::PyObject, *mut ffi::PyObject, *mut ffi::PyObject) -> *mut ffi::PyObject;
+
+/// The words of CPython's `lru_cache_object` that have its `wrapper` and its `func`.
+const LOOK_UP_AT: usize = 7;
+const FUNCTION_AT: usize = 11;
+
 #[pyclass(module = "tenure._native", frozen)]
 struct Observed {
     function: Py<PyAny>,
     on_result: Py<PyAny>,
+    look_up: LookUp,
+    inputs: Py<Signs>,
+    on_change: Py<PyAny>,
 }
 
 #[pymethods]
@@ -36,33 +50,56 @@ impl Observed {
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         visit.call(&self.function)?;
+        visit.call(&self.inputs)?;
+        visit.call(&self.on_change)?;
         visit.call(&self.on_result)
     }
 }
 
-/// Has a cached function call `on_result` after each miss. Returns false if `function` is not the one that it calls.
+/// Takes the place of a cache's own look-up.
+unsafe extern "C" fn check_and_look_up(
+    cached: *mut ffi::PyObject,
+    args: *mut ffi::PyObject,
+    kwargs: *mut ffi::PyObject,
+) -> *mut ffi::PyObject {
+    let checked = Python::attach(|py| {
+        // SAFETY: `observe_cache` has put an `Observed` in that word, together with this function.
+        let observed = unsafe {
+            let field = *cached.cast::<*mut ffi::PyObject>().add(FUNCTION_AT);
+            Bound::from_borrowed_ptr(py, field).cast_into_unchecked::<Observed>()
+        };
+        let Observed { look_up, inputs, on_change, .. } = observed.get();
+        let report = |has_changed: bool| if has_changed { on_change.call0(py).map(drop) } else { Ok(()) };
+        inputs.get().have_changed(py).and_then(report).map(|()| *look_up).map_err(|error| error.restore(py))
+    });
+    // SAFETY: it is the function that Python meant to call with these.
+    checked.map_or(std::ptr::null_mut(), |look_up| unsafe { look_up(cached, args, kwargs) })
+}
+
+/// Has a cached function call `on_result` after each miss, and `on_change` before a look-up at which `inputs` do not hold.
 #[pyfunction]
-pub fn observe_misses(
+pub fn observe_cache(
     cached: &Bound<'_, PyAny>,
     function: Py<PyAny>,
     on_result: Py<PyAny>,
-) -> PyResult<bool> {
+    inputs: Py<Signs>,
+    on_change: Py<PyAny>,
+) -> PyResult<()> {
     let (py, class) = (cached.py(), cached.get_type());
-    if !class.is(py.import("_functools")?.getattr("_lru_cache_wrapper")?) {
-        return Err(PyTypeError::new_err("Only a function under lru_cache has misses."));
-    }
     let word_count = class.getattr("__basicsize__")?.extract::<usize>()? / size_of::<usize>();
-    let address = function.as_ptr();
-    let observed = Py::new(py, Observed { function, on_result })?;
-    let fields = cached.as_ptr().cast::<*mut ffi::PyObject>();
-    // SAFETY: the words lie inside the object, and the one that has the function's address is its `func`. That owns a
-    // reference, which `observed` now has too, so a call that is under way keeps its function.
+    let is_a_cache =
+        class.is(py.import("_functools")?.getattr("_lru_cache_wrapper")?) && word_count > FUNCTION_AT;
+    let (fields, address) = (cached.as_ptr().cast::<*mut ffi::PyObject>(), function.as_ptr());
+    // SAFETY: the words lie inside the object, and `func` is where this layout has it. That field owns a reference, which
+    // `observed` now has too, so a call that is under way keeps its function.
     unsafe {
-        let Some(field) = (0..word_count).map(|it| fields.add(it)).find(|&it| *it == address) else {
-            return Ok(false);
-        };
-        *field = observed.into_ptr();
+        if !is_a_cache || *fields.add(FUNCTION_AT) != address {
+            return Err(PyTypeError::new_err("This is not an lru_cache with the layout that tenure knows."));
+        }
+        let look_up = fields.add(LOOK_UP_AT).cast::<LookUp>();
+        let observed = Py::new(py, Observed { function, on_result, look_up: *look_up, inputs, on_change })?;
+        (*fields.add(FUNCTION_AT), *look_up) = (observed.into_ptr(), check_and_look_up);
         ffi::Py_DECREF(address);
     }
-    Ok(true)
+    Ok(())
 }

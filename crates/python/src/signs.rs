@@ -15,6 +15,7 @@ use pyo3::types::{PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use crate::parts::{Look, Parts};
+use crate::twister::Twister;
 
 #[pyclass(module = "tenure._native", frozen)]
 pub struct Signs {
@@ -28,6 +29,7 @@ struct Lists {
     lengths: Vec<(Py<PyAny>, isize)>,
     parts: Vec<Py<Parts>>,
     included: Vec<Py<Signs>>,
+    twisters: Vec<Py<Twister>>,
     calls: Vec<Call>,
     descriptors: Vec<RawFd>,
     directory: Option<Vec<u8>>,
@@ -102,6 +104,17 @@ impl Signs {
         self.push(|it| &mut it.included, other);
     }
 
+    /// It has not been drawn from since its stream was started.
+    fn add_twister(&self, twister: Py<Twister>) {
+        self.push(|it| &mut it.twisters, twister);
+    }
+
+    /// Lets go of every object, and is as good as new.
+    fn reset(&self) {
+        let lists = self.lists.lock().replace(Lists::default());
+        drop(lists); // Not under the lock, since it may run Python code.
+    }
+
     /// Lets go of every object, and reports a change from now on.
     fn spend(&self) {
         let lists = mem::take(&mut *self.lists.lock());
@@ -165,6 +178,7 @@ impl Signs {
             // SAFETY: the container is alive, and the GIL is held.
             || lists.lengths.iter().any(|(it, length)| unsafe { ffi::PyObject_Size(it.as_ptr()) } != *length)
             || lists.parts.iter().any(|it| it.try_borrow(py).map_or(true, |it| it.differ(py, look)))
+            || lists.twisters.iter().any(|it| it.try_borrow_mut(py).map_or(true, |mut it| it.has_moved()))
             || lists.included.iter().any(|it| it.get().differ_natively(py, look, calls))
             || lists.descriptors.iter().any(|&it| !is_empty(it))
             || lists.directory.as_ref().is_some_and(|known| with_directory(|now| now != known))

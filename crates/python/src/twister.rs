@@ -79,7 +79,7 @@ impl Twister {
     }
 
     /// Whether it has been drawn from since the stream was started.
-    fn has_moved(&mut self) -> bool {
+    pub fn has_moved(&mut self) -> bool {
         self.place() != self.mark
     }
 }

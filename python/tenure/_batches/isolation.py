@@ -59,7 +59,8 @@ class Isolation:
         repeated_count = 0
         if self._slice_s is not None:
             began = time.thread_time()
-            repeated_count = item_count if self._undo(may_raise=item_count == 1) and item_count > 1 else 0
+            has_changed = self._undo(may_raise=item_count == 1)
+            repeated_count = item_count if self._is_stale or (has_changed and item_count > 1) else 0
             self.spent_s += (check_s := time.thread_time() - began)
             is_exact = self._has_found_changes or check_s < _QUICK_S
             self._slice_s = None if is_exact else _CHECKS_PER_SLICE * check_s

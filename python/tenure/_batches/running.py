@@ -188,7 +188,7 @@ class _Run:
     ) -> bool:
         """Returns whether `should_stop` has ended it."""
         (signs := draws.signs_of_use()).include(self._isolation.signs())
-        between = signs.have_changed, self._end_item
+        between = signs, self._end_item
         is_stopped = self._sharing.run_for(
             self._isolation.slice_s(splitting.CHECK_EVERY_S),
             call,

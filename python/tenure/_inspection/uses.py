@@ -61,7 +61,7 @@ class Uses:
     ) -> None:
         """With `only_reads`, it leaves out what the code only adds to, such as a log or a count."""
         self._words_in = data_flow.words_read_by if only_reads else data_flow.words_in
-        self.words, self._ids, self._packages = set[str](), set[int](), set[str]()
+        self.words, self._packages = set[str](), set[str]()
         self._patches_a_library = False
         self._called_for_effect = set[str]()
         """The packages that a statement calls and takes no result from."""
@@ -71,16 +71,17 @@ class Uses:
         while waiting:
             walk(waiting, self._enter, met, Data())
             waiting = [it for it in self._members() if id(it) not in met and id(type(it)) not in ATOMS]
-        self._ids.update(
+        self.ids = dict.fromkeys(
             key for key, it in met.items() if key not in skipped and not issubclass(type(it), type)
         )
+        """Those of the objects, the nearest first."""
         self._owners = []
 
     def covers(self, changes: Iterable[Trace]) -> bool:
         return any(
             self._may_read_setting(name)
             if key == id(SETTING)
-            else name.rpartition(".")[2] in self.words or key in self._ids
+            else name.rpartition(".")[2] in self.words or key in self.ids
             for name, key in changes
         )
 

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::Buffer;
 use super::heap::{each_part, reference_count};
 use super::reach::is_atom;
+use crate::signs::Signs;
 
 /// A deeper value counts as shared, to spare the stack.
 const DEEPEST: usize = 100;
@@ -61,7 +62,7 @@ impl Sharing {
     /// Appends `function`'s value for each row of the columns, until there are no more or the time is up.
     ///
     /// Each argument and each value is private, or is replaced by a copy. If `should_stop` returns true after a
-    /// call, so does this. `between` has a quick test, and what to call if that is true after a row's call. That may stop it too.
+    /// call, so does this. `between` has some signs, and what to call if they do not hold after a row's call. That may stop it too.
     #[pyo3(signature = (seconds, function, columns, values, should_stop, between=None))]
     fn run_for<'py>(
         &mut self,
@@ -70,7 +71,7 @@ impl Sharing {
         mut columns: Vec<(Bound<'py, PyIterator>, bool)>,
         values: &Bound<'py, PyList>,
         should_stop: Option<&Bound<'py, PyAny>>,
-        between: Option<(Bound<'py, PyAny>, Bound<'py, PyAny>)>,
+        between: Option<(Bound<'py, Signs>, Bound<'py, PyAny>)>,
     ) -> PyResult<bool> {
         let (py, due) = (function.py(), Instant::now() + Duration::from_secs_f64(seconds));
         loop {
@@ -82,7 +83,7 @@ impl Sharing {
             let value = function.call1(PyTuple::new(py, row)?)?;
             let value = self.private(value)?;
             let is_last = match &between {
-                Some((is_due, end_row)) => is_due.call0()?.is_truthy()? && end_row.call0()?.is_truthy()?,
+                Some((signs, end_row)) => signs.get().have_changed(py)? && end_row.call0()?.is_truthy()?,
                 None => false,
             };
             values.append(value)?;

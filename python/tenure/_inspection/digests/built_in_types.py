@@ -21,7 +21,7 @@ class Members(NamedTuple):
 
 
 class MemoTable(dict[object, object]):
-    """Takes the place of a memo's dict in a worker, and reports each entry before it is stored.
+    """Takes the place of a memo's dict in a worker, and reports its look-ups and each new entry.
 
     A digest and a pickle take it for a dict. A ledger passes over it, since its entries last.
     """
@@ -31,6 +31,22 @@ class MemoTable(dict[object, object]):
     """It is given the value, and returns whether a task has computed it."""
     of_tasks: list[object]
     """The keys of those entries."""
+    have_inputs_changed: Callable[[], bool]
+    on_change: Callable[[], object]
+    """It is called before a look-up at which what the memo's function reads may have changed."""
+
+    def __contains__(self, key: object) -> bool:
+        if self.have_inputs_changed():
+            self.on_change()
+        return dict.__contains__(self, key)
+
+    def __getitem__(self, key: object) -> object:
+        if self.have_inputs_changed():
+            self.on_change()
+        return dict.__getitem__(self, key)
+
+    def get(self, key: object, default: object = None, /) -> object:
+        return dict.__getitem__(self, key) if key in self else default
 
     def __setitem__(self, key: object, value: object) -> None:
         if self.on_store(value):

@@ -9,12 +9,13 @@ import collections
 import contextlib
 import functools
 import gc
+import itertools
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure._inspection.digests import definitions, libraries
+from tenure._inspection.digests import definitions, footprints, libraries
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
@@ -29,6 +30,7 @@ from tenure._native import Parts, Signs
 _MOST_COPIED_BYTES = 64 << 20
 """Of a ledger's arrays in all. A change to any other array cannot be undone."""
 _LARGEST_COPIED_ARRAY = 8 << 20
+_MOST_SEARCHED, _MOST_SMALL_OBJECTS, _SMALL_BYTES = 1000, 64, 4096
 _MOST_ATTRIBUTES = 1000
 """A larger dict is data, whose keys are not searched for the name of one of its values."""
 _PLAIN_CLASSES = argparse.Namespace, collections.ChainMap, collections.Counter, collections.UserDict
@@ -139,6 +141,8 @@ class Ledger:
         self._table_parts, self._table_signs = Parts(()), Signs()
         self._signs = Signs()
         self._with_signs: dict[int, Signs] = {}
+        self._lent_signs: dict[int, Signs] = {}
+        """They must not keep an object that it has let go of."""
         self._quick_parts: Parts | None = None
         self._assignments = Assignments(None, None)
         self._on_property: OnResult | None = None
@@ -292,6 +296,8 @@ class Ledger:
 
     def _keep(self) -> None:
         self.version, self._names = object(), {}
+        while self._lent_signs:
+            self._lent_signs.popitem()[1].spend()
         for module, listing in self._listings.items():
             for path, root in listing.roots.items():
                 if root.node is not None:
@@ -350,6 +356,19 @@ class Ledger:
             self._quick_parts = self._objects.quick_parts([*self._names])
         signs.include(self._table_signs)
         signs.add_parts(self._quick_parts)
+
+    def note_signs_of(self, signs: Signs, words: set[str], ids: Iterable[int]) -> None:
+        """For these variables, and the first few small objects of these, as they are now."""
+        self._lent_signs[id(signs)], parts, graph = signs, Parts(()), self._objects.graph
+        for table in self._tables:
+            signs.add_variables(table.namespace, *(table.saved.keys() & words))
+        nodes = (it for it in map(graph.find, itertools.islice(ids, _MOST_SEARCHED)) if it is not None)
+        objects = (it for it in map(graph.__getitem__, nodes) if _is_small_data(it))
+        for obj in itertools.islice(objects, _MOST_SMALL_OBJECTS):
+            if not footprints.add(parts, 0, obj):
+                parts.add(0, namespace_of(obj))
+                parts.add(0, obj)
+        signs.add_parts(parts)
 
     def _renew_signs(self) -> None:
         self._signs.spend()
@@ -531,6 +550,11 @@ class Ledger:
             for former in formers:
                 former.restore()
         return formers
+
+
+def _is_small_data(obj: Any) -> bool:
+    size = libraries.size_in_bytes(obj) or (sys.getsizeof(obj) if type(obj) in (dict, list, set) else 0)
+    return size <= _SMALL_BYTES and not definitions.is_definition(type(obj))
 
 
 def _is_plain_frame(obj: object) -> bool:

@@ -80,7 +80,10 @@ class GlobalGenerator:
     def note_signs(self, signs: Signs) -> None:
         """They stand for `is_used`. A seed moves the twister too."""
         signs.add_variables(vars(self), "shared")
-        signs.add_call(False, self._twister.has_moved if self.shared is None else self.shared.is_touched)
+        if self.shared is None:
+            signs.add_twister(self._twister)
+        else:
+            signs.add_call(False, self.shared.is_touched)
 
     def has_drawn_from_shared(self) -> bool:
         return self._has_drawn or (self.shared is not None and self.shared.has_drawn())

@@ -12,9 +12,9 @@ import inspect
 import time
 import weakref
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
-from tenure._inspection import digests, memos
+from tenure._inspection import digests, memos, reach
 from tenure._inspection.digests import properties
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Contents
@@ -23,11 +23,20 @@ from tenure._inspection.digests.objects import Objects
 from tenure._inspection.modules import ABSENT
 from tenure._inspection.reach import Cached
 from tenure._inspection.uses import Uses
-from tenure._native import Signs, observe_misses
+from tenure._native import Signs, observe_cache
 
 _FREE_S = 0.05
 """Past this, checks may take half of a task's time. Results that are cheaper to compute again are dropped."""
 _MOST_NEW_LEDGERS = 16
+_MOST_ALARMS = 256
+"""If a cache's `inputs` fail more often in one task, its look-ups are too costly to check."""
+
+
+class Hooks(NamedTuple):
+    on_result: Callable[["Store", object], bool]
+    """It is given each result that is about to be stored, and returns whether that is a task's."""
+    on_change: Callable[["Store"], object]
+    """It is called before a look-up at which the store's `inputs` do not hold."""
 
 
 class Store:
@@ -36,6 +45,8 @@ class Store:
     name: str
     function: object
     """What computes an entry, with the object that it is a method of."""
+    inputs: Signs
+    """If its look-ups are seen, these stand for as much of what its function reads as is quick to check."""
     value: object = None
     """That of a singleton. Its function does not depend on it."""
     is_strict = True
@@ -73,7 +84,8 @@ class _Function(Store):
     is_strict = False
 
     def __init__(self, cached: Any, name: str) -> None:
-        self._cached, self.name = weakref.ref(cached), name
+        self._cached, self.name, self.inputs = weakref.ref(cached), name, Signs()
+        self.inputs.spend()
 
     def is_full(self) -> bool:
         return (cached := self._cached()) is not None and Cached.cache_info(cached).maxsize == self.size()
@@ -133,23 +145,29 @@ class _Lasting:
 
     def __init__(self) -> None:
         self.counts = collections.Counter[Store]()
+        self.may_last = True
+        """False once a task has looked up an entry beside a change to what the function reads."""
         self.undoes_new_results: bool | None = None
         """`None` until a task has changed one, and false once that could not be undone."""
         self._uses: dict[bool, Uses] = {}
 
-    def add(self, store: Store, count: int) -> None:
+    def add(self, store: Store, count: int, is_shared: Callable[[object], bool]) -> None:
         self.counts[store] += count
-        if any(not memos.is_constant_key(key) for key, _ in store.entries(count)):
+        keys = [key for key, _ in store.entries(count) if not memos.is_constant_key(key)]
+        if keys:
             self.forget_uses()  # An argument may lead to more code.
+        if hasattr(store, "inputs") and any(map(is_shared, reach.with_parts_of_keys(keys))):
+            store.inputs.spend()
 
     def forget_uses(self) -> None:
         self._uses.clear()
 
-    def uses(self, *, only_reads: bool = False) -> Uses:
+    def uses(self, *, only_reads: bool = False, of: Store | None = None) -> Uses:
+        """`of` is a store that may have no entries yet."""
         if only_reads not in self._uses:
             keys = (key for it in self.counts for key, _ in it.entries())
             self._uses[only_reads] = Uses(
-                [*(it.function for it in self.counts), *keys],
+                [*(it.function for it in filter(None, (*self.counts, of))), *keys],
                 only_reads=only_reads,
                 apart_from=[it.value for it in self.counts],
             )
@@ -181,6 +199,9 @@ class Entries:
         self._use_counts: list[int | None] = []
         """Theirs at the last check. Results that no task has been given since need none."""
         self._fresh: dict[Store, _Fresh] = {}
+        self._exposed = set[str]()
+        """The caches in which the running task has looked beside a change to what their functions read."""
+        self._alarms = collections.Counter[Store]()
         self._lasting = collections.defaultdict[str, _Lasting](_Lasting)
         self._observed = weakref.WeakSet[Any]()
         self._functions: list[Store] = []
@@ -200,6 +221,7 @@ class Entries:
     def note_signs(self, signs: Signs) -> None:
         """While those hold, there is no change and no work."""
         signs.add_length(self._fresh, 0)
+        signs.add_length(self._alarms, 0)
         signs.add_length(self._sizes, len(self._sizes))
         self.ledger.note_signs(signs, self.changes_to_old)
         if self._sizes:
@@ -207,14 +229,11 @@ class Entries:
 
     def has_work(self) -> bool:
         """Whether any cache has gained or lost an entry."""
-        return bool(self._fresh) or (
+        return bool(self._fresh or self._alarms) or (
             bool(self._sizes) and any(it.size() != size for it, size in self._sizes.items())
         )
 
-    def observe(
-        self, caches: list[Cache], scope: digests.Scope, on_result: Callable[[Store, object], object]
-    ) -> None:
-        """`on_result` is to pass each store and result on to `note`."""
+    def observe(self, caches: list[Cache], scope: digests.Scope, hooks: Hooks) -> None:
         filled = [it for it in caches if it.properties and it.entries()]
         names = (
             (it.holder, *each) for it in filled for each in properties.names_of(it, self._contents).items()
@@ -228,7 +247,8 @@ class Entries:
             )
             if function is not None and not scope.is_local(name):
                 store = _Function(cached, name)
-                observe_misses(cached, function, functools.partial(on_result, store))
+                on_result, on_change = (functools.partial(it, store) for it in hooks)
+                observe_cache(cached, function, on_result, store.inputs, on_change)
                 self._functions.append(store)
                 self.take(store)
 
@@ -287,6 +307,19 @@ class Entries:
         finally:
             self._contents.forget_values()
 
+    def check_inputs(self, store: Store, changes: Callable[[], set[Trace]], ledgers: list[Ledger]) -> None:
+        """The task may put a change back before it ends, so this is the only time at which to see it."""
+        store.inputs.reset()
+        self._alarms[store] += 1
+        if not (lasting := self._lasting[store.name]).may_last or self._alarms[store] > _MOST_ALARMS:
+            return
+        uses = lasting.uses(only_reads=True, of=store)
+        if uses.covers(it for it in changes() if it[0] != store.name and it[1] != id(SETTING)):
+            self._exposed.add(store.name)
+        else:
+            for ledger in ledgers:
+                ledger.note_signs_of(store.inputs, uses.words, uses.ids)
+
     def changes_to_new(self) -> list[Change]:
         """The results that the running task has both computed and changed."""
         found = list[Change]()
@@ -309,25 +342,36 @@ class Entries:
 
     def outdated_by(self, changes: set[Trace]) -> list[str]:
         """The caches whose entries from earlier tasks might come out otherwise after these changes."""
-        return [name for name, it in self._lasting.items() if it.reads_any(name, changes)]
+        filled = ((name, it) for name, it in self._lasting.items() if it.counts)
+        return [name for name, it in filled if name in self._exposed or it.reads_any(name, changes)]
 
-    def end_task(self, left: set[Trace], history: set[Trace], spoilt: set[str]) -> dict[str, bool]:
+    def end_task(
+        self, left: set[Trace], history: set[Trace], spoilt: set[str], is_shared: Callable[[object], bool]
+    ) -> dict[str, bool]:
         """Drops what must not last. Returns those caches' names, and whether this worker may fill each again.
 
         The task has `left` some changes, and the `history` also has those that earlier tasks have left.
+        `is_shared` tells the objects that later tasks will have.
         `spoilt` names the caches with an older result whose change is not undone.
         """
         fresh, due = self._fresh.copy(), list[tuple[Store, int]]()
         self._fresh.clear()
+        for name in self._exposed:
+            self._lasting[name].may_last = False
+        for store in [it for it, count in self._alarms.items() if count > _MOST_ALARMS]:
+            store.inputs.spend()
+        has_work, self._exposed = bool(fresh or left or self._exposed), set()
+        self._alarms.clear()
         for store, stored in fresh.items():
-            (lasting := self._lasting[store.name]).add(store, stored.count)
+            (lasting := self._lasting[store.name]).add(store, stored.count, is_shared)
             beside = stored.beside | left if stored.has_skipped_checks else stored.beside
             if stored.is_unfit or stored.is_changed or (beside and lasting.uses().covers(beside)):
                 due.append((store, stored.count))
         for store in [it for it in self._sizes if it.name in spoilt]:  # An import may have filled it.
-            self._lasting[store.name].add(store, store.size())
-        for name, lasting in self._lasting.items() if fresh or left else ():
-            due += lasting.counts.items() if name in spoilt or lasting.reads_any(name, history) else ()
+            self._lasting[store.name].add(store, store.size(), is_shared)
+        for name, lasting in self._lasting.items() if has_work else ():
+            if name in spoilt or not lasting.may_last or lasting.reads_any(name, history):
+                due += lasting.counts.items()
         dropped: dict[str, bool] = {}
         for store, count in dict(due).items():
             is_gone = self._lasting[store.name].drop(store, count) and not (

@@ -17,7 +17,8 @@ from tenure._inspection import memos, modules
 from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.digests.ledger import Ledger
 from tenure._inspection.memos import Memo
-from tenure._state.surroundings.cached_entries import Store
+from tenure._native import Signs
+from tenure._state.surroundings.cached_entries import Hooks, Store
 
 _MOST_EVENTS = 500_000
 """That is about 0.2 s of tracing in a worker's life, if no task uses the singleton."""
@@ -47,11 +48,15 @@ def find(ledger: Ledger, mentioned: Container[str]) -> dict[str, tuple[Memo, boo
 class Table(Store):
     """A keyed memo."""
 
-    def __init__(self, memo: Memo, on_result: Callable[["Table", object], bool]) -> None:
-        """`on_result` returns whether the entry is a task's, and not an import's or a repeated call's."""
-        table = MemoTable(memo.read())
+    def __init__(self, memo: Memo, hooks: Hooks) -> None:
+        table, self.inputs = MemoTable(memo.read()), Signs()
+        self.inputs.spend()
+        table.have_inputs_changed, table.on_change = (
+            self.inputs.have_changed,
+            functools.partial(hooks.on_change, self),
+        )
         self.name = table.name = memo.name
-        table.on_store, table.of_tasks = functools.partial(on_result, self), []
+        table.on_store, table.of_tasks = functools.partial(hooks.on_result, self), []
         self._table, self.function = weakref.ref(table), (memo.function, memo.receiver)
         memo.write(table)
 
@@ -61,8 +66,8 @@ class Table(Store):
     def entries(self, last: int | None = None) -> list[tuple[object, object]]:
         if (table := self._table()) is None:
             return []
-        keys = [*table] if last is None else [it for it in table.of_tasks[-last:] if it in table]
-        return [(it, table[it]) for it in keys]
+        keys = [*table] if last is None else table.of_tasks[-last:]
+        return [(it, dict.__getitem__(table, it)) for it in keys if dict.__contains__(table, it)]
 
     def drop(self, last: int) -> None:
         if (table := self._table()) is not None:

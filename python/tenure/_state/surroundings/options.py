@@ -106,7 +106,8 @@ def _signs_of_numpy(numpy: Any, signs: Signs) -> bool:
     with contextlib.suppress(AttributeError, LookupError):
         for variable in _variables_of_numpy():
             signs.add_call(value := variable.get(), variable.get)
-            signs.add_parts(Parts((value,)))
+            if type(value) is dict:
+                signs.add_parts(Parts((value,)))
         return True
     return False
 

@@ -7,7 +7,7 @@ import functools
 import weakref
 from collections.abc import Callable, Container
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 from tenure._inspection import declarations, digests
 from tenure._inspection.digests.built_in_types import MemoTable
@@ -16,14 +16,18 @@ from tenure._inspection.memos import Memo
 from tenure._inspection.modules import ABSENT
 from tenure._native import Signs
 from tenure._state.surroundings import cached_entries, lasting_memos
-from tenure._state.surroundings.cached_entries import Entries, Store
+from tenure._state.surroundings.cached_entries import Entries, Hooks, Store
 
-OnResult = Callable[["Region", Store, object], bool]
-"""It is told of each result that is about to be cached, and returns whether that is a task's."""
+
+class Listener(NamedTuple):
+    """As `cached_entries.Hooks`, but each is first given the region."""
+
+    on_result: Callable[["Region", Store, object], bool]
+    on_change: Callable[["Region", Store], object]
 
 
 class Region:
-    def __init__(self, ledger: Ledger | None, on_result: OnResult) -> None:
+    def __init__(self, ledger: Ledger | None, listener: Listener) -> None:
         self.ledger = ledger
         self.entries: Entries | None = None
         """`None` if it has no caches."""
@@ -33,14 +37,16 @@ class Region:
         """For each name, the trace of the last change that a task has left there."""
         self.check_count, self._signs = 0, Signs()
         self._tables: dict[str, lasting_memos.Table] = {}
-        self._on_result = functools.partial(_pass_on, on_result, weakref.ref(self))
+        self._hooks = Hooks(*(functools.partial(_pass_on, it, weakref.ref(self)) for it in listener))
 
     def observe_caches(self) -> None:
         """It follows each reading of new variables. What the caches have by then is taken as it is."""
         assert self.ledger is not None
         if caches := [*self.ledger.caches()]:
-            self._entries().observe(caches, self.ledger.scope, self._on_result)
-            self.ledger.observe_properties(functools.partial(cached_entries.note_property, self._on_result))
+            self._entries().observe(caches, self.ledger.scope, self._hooks)
+            self.ledger.observe_properties(
+                functools.partial(cached_entries.note_property, self._hooks.on_result)
+            )
 
     def observe_memos(self, mentioned: Container[str]) -> bool:
         """Returns false if one that has lasted must no longer, since more code now mentions it."""
@@ -52,7 +58,7 @@ class Region:
         self.singletons = [it for it in lasting if it.shape.kind != "keyed"]
         for memo in lasting:
             if memo.shape.kind == "keyed" and type(memo.read()) is not MemoTable:
-                self._tables[memo.name], had_tables = lasting_memos.Table(memo, self._on_result), -1
+                self._tables[memo.name], had_tables = lasting_memos.Table(memo, self._hooks), -1
         if len(self._tables) != had_tables:
             self.ledger.accept()
         if self.singletons or self._tables:
@@ -91,18 +97,20 @@ class Region:
         return False
 
 
-def _pass_on(on_result: OnResult, region: weakref.ref[Region], store: Store, result: object) -> bool:
-    return (alive := region()) is not None and on_result(alive, store, result)
+def _pass_on(hook: Callable[..., object], region: weakref.ref[Region], store: Store, *result: object) -> bool:
+    if (alive := region()) is None and not result:
+        store.inputs.reset()
+    return alive is not None and bool(hook(alive, store, *result))
 
 
 class Script(Region):
     """One loaded function's copy of the script's globals and classes."""
 
     def __init__(
-        self, namespace: dict[str, Any], names: set[str], definitions: list[Any], on_result: OnResult
+        self, namespace: dict[str, Any], names: set[str], definitions: list[Any], listener: Listener
     ) -> None:
         """`names` are the globals that it mentions, and `definitions` are its functions and classes."""
-        super().__init__(None, on_result)
+        super().__init__(None, listener)
         self._namespace, self._names, self.definitions = namespace, names, definitions
         self._version = -1
         self.is_spoilt = False
