@@ -152,13 +152,14 @@ KEEP_NOTHING = {
         ("glob", "hashlib", "heapq", "io", "itertools", "json", "math", "operator", "pathlib"), ""
     ),
     **dict.fromkeys(("pickle", "posixpath", "random", "re", "statistics", "string", "struct", "thread"), ""),
-    **dict.fromkeys(("threading", "time", "tomllib", "types", "typing", "uuid", "warnings", "weakref"), ""),
+    **dict.fromkeys(("threading", "tomllib", "types", "typing", "uuid", "warnings", "weakref"), ""),
     **dict.fromkeys(("genericpath", "zoneinfo", "dateutil", "numpy", "pandas", "polars", "scipy"), ""),
     **dict.fromkeys(("sklearn", "statsmodels", "tenure", "tqdm"), ""),
     **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
     "builtins": "setattr",
     "logging": "addFilter addHandler",
     "pyarrow": "register_extension_type",
+    "time": "tzset",
     "QuantLib": "setValue",
 }
 """The packages for which a second call of a set-up does no harm, since they keep no state or only state that

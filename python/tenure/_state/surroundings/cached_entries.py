@@ -288,7 +288,7 @@ class Entries:
             return
         self._is_noting = True
         try:
-            fresh.beside.update(it for it in changes() if store.is_strict or it[1] != id(SETTING))
+            fresh.beside.update(changes())
             if (digest := self._digest_of(result)) is not None:
                 fresh.digests[id(result)] = digest
                 if self._lasting[store.name].undoes_new_results and fresh.count <= _MOST_NEW_LEDGERS:
@@ -364,7 +364,8 @@ class Entries:
         self._alarms.clear()
         for store, stored in fresh.items():
             (lasting := self._lasting[store.name]).add(store, stored.count, is_shared)
-            beside = stored.beside | left if stored.has_skipped_checks else stored.beside
+            beside = {it for it in stored.beside if store.is_strict or it[1] != id(SETTING) or it in left}
+            beside |= left if stored.has_skipped_checks else set()
             if stored.is_unfit or stored.is_changed or (beside and lasting.uses().covers(beside)):
                 due.append((store, stored.count))
         for store in [it for it in self._sizes if it.name in spoilt]:  # An import may have filled it.
