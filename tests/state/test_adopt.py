@@ -99,7 +99,7 @@ def test_a_change_that_costs_workers_only_beside_a_local_flag_is_found_too(folde
     job = """
         import decimal, tenure, desk
         def task():
-            desk.prepare()
+            desk.is_ready or desk.prepare()
             decimal.getcontext().prec = 40
         tenure.get(tenure.remote(task).remote())
         """

@@ -209,12 +209,17 @@ def test_a_worker_repeats_the_call_that_has_filled_its_callers_memo(run, memo):
     assert run(MEMOS[memo], "get()[0] += 1; return get()[0]", "get()")[0] == 1
 
 
-@pytest.mark.parametrize(("memo", "expected"), [("a dict", (1, 3)), ("a singleton", (3, 3))])
+PUT_BACK = "RATE += number < 2; found = get()[0]; RATE = 1"
+WRITTEN = "number < 2 and open('out', 'w').close(); found = get()[0]"
+
+
 @pytest.mark.parametrize(
-    "work",
+    ("memo", "work", "expected"),
     [
-        pytest.param("RATE += number < 2; found = get()[0]; RATE = 1", id="a change that it puts back"),
-        pytest.param("number < 2 and open('out', 'w').close(); found = get()[0]", id="a file"),
+        pytest.param("a dict", PUT_BACK, (1, 6), id="a dict, and a change that it puts back"),
+        pytest.param("a dict", WRITTEN, (1, 3), id="a dict, and a file"),
+        pytest.param("a singleton", PUT_BACK, (3, 3), id="a singleton, and a change that it puts back"),
+        pytest.param("a singleton", WRITTEN, (3, 3), id="a singleton, and a file"),
     ],
 )
 def test_an_entry_that_is_stored_beside_a_change_does_not_last(run, memo, expected, work):

@@ -221,7 +221,7 @@ def work(number):
         pytest.param("found = curve('EUR')[0]; RATE = 5; return found", 6, id="a change follows"),
         pytest.param("LOG.append(1); return curve('EUR')[0]", 1, id="it cannot see the change"),
         pytest.param(
-            "RATE += number < 2; found = curve(1)[0]; RATE = 1; return found", 3, id="it is put back"
+            "RATE += number < 2; found = curve(1)[0]; RATE = 1; return found", 6, id="it is put back"
         ),
         pytest.param("RATE += number < 2; return curve('EUR')[0] * (number < 3)", 6, id="a change precedes"),
         pytest.param("curve('EUR')[0] += number > 0; return curve('EUR')[0]", 1, id="later tasks change it"),

@@ -55,9 +55,9 @@ class Guards:
             )
         return self._answers[key]
 
-    def may_follow_what_lasts(self, changes: list[Change]) -> bool:
+    def may_follow_what_lasts(self, changes: set[Trace]) -> bool:
         """Whether a variable that is never undone may say that one of these changes has been made."""
-        return bool(self._lasting) and self._behind_lasting.covers(it.trace for it in changes)
+        return bool(self._lasting) and self._behind_lasting.covers(changes)
 
     @functools.cached_property
     def _behind_lasting(self) -> Uses:
