@@ -16,6 +16,7 @@
 |---|---|
 | A cache, as an entry is stored | The entry is dropped only if the task has changed something that the function uses. |
 | A cache, as a task ends | If the task has left a change to something that the function reads, the cache stops lasting in that worker. If it had older entries, the task is run again. |
+| A dict's or an `lru_cache`'s look-up | The same, for a change that the task may yet put back. It checks natively the variables that the function reads, and the first 64 small objects. |
 | A guard | A variable costs the worker only if it steers a function that can get at a library which may keep state. `KEEP_NOTHING` lists the libraries that keep none. |
 | A `local` flag, an exit handler, a library's daemon thread | They cost the worker only for a change that they can get at. |
 
@@ -24,7 +25,6 @@
 | Option | Why not |
 |---|---|
 | Run a task again whenever it has both changed something and used an old entry | Every task that logs and uses a cached model would run twice and load the model. |
-| Look for changes at each hit | It is exact for dicts and `lru_cache`, but a singleton's hit is one `LOAD_GLOBAL`, which has no hook. See the proof below. |
 | Make every variable that is read anywhere a guard, beside any unlisted library | It is sound. But callers can be followed only by name, so one `main` that draws a chart would make every change in a code base cost a worker, as at b2aa64cc. |
 | Undo every cache that is no memo | `METRICS[name] = Counter(name)` raises the second time, and a second `addHandler` doubles each line of a log. |
 
@@ -40,6 +40,11 @@ That covers `get`, a caught `KeyError`, constant keys, keys made of whole argume
 - An object that counts its own uses was changed by the task that had cached it, so it never lasted. From the second time on, its first results get a ledger as they are stored.
 - An array's `writeable` flag is now watched and put back. A task's subclass, or its `register`, costs the worker (draws-3).
 - `send` on a `singledispatch` function replaced its attribute `registry`, which the digest read, and not the table that it uses. The task silently used the default. It now raises.
+
+## What went wrong on the way
+
+The first version caused three silent faults. A flag was undone though the code behind it had patched NumPy or filled a `local` list. A setting that was made behind a `local` memo was put back, which a tester found in the nightly job.
+And a cached call that had set `decimal`'s precision lasted, while the precision was put back. Each has a test now.
 
 ## Proofs
 
@@ -61,7 +66,7 @@ To keep the variable, as Ray does, is right for A, and gives B's next task the w
 
 **ledger-42.** Two tasks each do `RATE = 2; ...; RATE = 1` and read a filled singleton. One reads it between the assignments, and the other after them. At every moment at which the runtime has control, the two have the same state.
 The first needs a new entry, and the second must not lose it. To tell them apart takes a check of the modules at each read of a cache. A singleton's read can be seen only by tracing every call for the whole job,
-and a check takes from 0.3 µs to milliseconds where a hit takes 0.04 µs. A dict or an `lru_cache` does have a hook for its hits, but a memoized recursion makes millions of those.
+and a check takes from 0.3 µs to milliseconds where a hit takes 0.04 µs. A dict or an `lru_cache` does have a hook for its hits, and is checked there. But a memoized recursion makes millions of hits, so that check must leave out large objects.
 Nor can the checks be kept for code that can make the change. The two assignments may be inside any function that is given the configuration, such as `mock.patch.dict` or a native one. So that is every task that passes its configuration on.
 
 **ledger-41.** A variable takes 10 ms to check, and an item takes 1 µs. In batch A no item changes it. In batch B item 5 adds one to a cell, and item 7 subtracts it. Before item 5 and after item 7 the two processes are the same.
@@ -77,4 +82,4 @@ One author wants other numbers in each task. Another seeds every task alike on p
 |---|---|
 | draws-2, and the seeds from a counter | They hold. |
 | known-25 and known-26 | They hold where the variable steers native code. They are refuted for a library with no native call on that path, whose variable could be sent or undone. Those rows stay. |
-| ledger-41 and ledger-42 | They first held only in part: a watch on pages sees a write to an array, and a dict's hit has a hook. The last sentences of each proof answer that. |
+| ledger-41 and ledger-42 | They first held only in part, since a watch on pages sees a write to an array, and a dict's hit has a hook. As they are stated now, they hold. The check at each look-up was built because of that reading. |

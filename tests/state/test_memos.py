@@ -282,6 +282,11 @@ def test_a_task_that_puts_its_change_back_finds_no_entry_from_before_that(run, m
     assert run(source, "RATE += number; found = get()[0]; RATE = 1; return found")[0] <= 3
 
 
+@pytest.mark.xfail(strict=True, reason="ledger-42")
+def test_a_task_that_puts_its_change_back_finds_no_singleton_from_before_that(run):
+    run(MEMOS["a singleton"], "RATE += number; found = get()[0]; RATE = 1; return found")
+
+
 def test_a_task_that_bumps_a_table_for_a_while_finds_no_entry_from_before_that(count_workers):
     source = """
         import functools

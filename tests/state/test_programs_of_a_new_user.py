@@ -162,7 +162,6 @@ def test_a_call_does_not_read_the_whole_of_a_cache_that_the_driver_is_filling(sc
 
 
 OPEN_CASES = {
-    "test_a_task_is_not_misled_by_an_earlier_ones_change[a variable that a query names-module]": "desk-51",
     "test_a_task_is_not_misled_by_an_earlier_ones_change[a handler of a log-module]": "desk-52",
     "test_a_sound_program_runs_unchanged[a memo with a computed key that the driver has used-module]": "desk-53",
     "test_a_sound_program_runs_unchanged[a list that only the driver uses-module]": "desk-54",
