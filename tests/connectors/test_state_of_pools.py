@@ -391,11 +391,13 @@ def test_an_executors_worker_keeps_the_scripts_count_and_a_chunk_undoes_a_module
     source = """
         import os, tenure, config
         COUNT = 0
+        def shock():
+            config.SHOCKS["rate"] += 1
+            return config.SHOCKS["rate"]
         def name(_):
             global COUNT
             COUNT += 1
-            config.SHOCKS["rate"] += 1
-            return (os.getpid(), COUNT), config.SHOCKS["rate"]
+            return (os.getpid(), COUNT), shock()
         with tenure.Executor(2) as pool:
             names, rates = zip(*pool.map(name, range(300)), *pool.map(name, range(20), chunksize=5))
         assert len(set(names)) == 320 and set(rates) == {2}, (names, rates)
