@@ -13,10 +13,10 @@ A program counted as costly if 16 tasks took more than 8 workers. The first 54 w
 | Verdict | First run | Last run |
 |---|---|---|
 | Right | 155 | 179 |
-| Right, but costly | 28 | 15 |
+| Right, but costly | 28 | 17 |
 | Raises | 65 | 58 |
 | Out of time, at 25 to 45 s | 5 | 9 |
-| Differs from the fork, with no error | 19 | 11 |
+| Differs from the fork, with no error | 19 | 9 |
 
 The last runs were on several commits, since only the programs that had failed, been slow or used a cache were run again.
 
@@ -34,34 +34,34 @@ Programs that were right also ran in other ways, two for each. All 210 runs were
 | A task bumps a rate, clears an `lru_cache`, fills it and puts the rate back. | Wrong | Mended |
 | A `cached_property` of the script's object is found after a change. | Not run | Mended |
 | A `singledispatch` function was declared `send`, and lost the script's registration. | Not run | It raises |
-| A cached function names a variable only in a query's text. | Not run | desk-51 |
+| A cached function names a variable only in a query's text. | Not run | desk-51, since mended |
 | A task adds a handler to a logger. | Not run | desk-52 |
 | The driver sets a log's level or file, the first day of the week, or a converter of SQLite. | Not run | known-26 |
 | An argument is compared by identity with a constant, or a task's result follows the order of a set. | Not run | The manual states both |
 
-Rule 1a gave no wrong answer in 11 programs. It refused seven, which were all sound: see desk-54. The other open causes are desk-53 and desk-55 to desk-60.
+Rule 1a gave no wrong answer in 11 programs. It refused seven, of which four would be right with each worker's own value: see desk-54. The other open causes are desk-53 and desk-55 to desk-60.
 
 ## `tenure adopt`
 
 It had two faults. On the nightly job it had not ended after 240 s, since every task cost a worker until the next run. It now puts such a variable on trial at once, and took 64 s.
 
 Its lines also made 9 programs silently wrong. It now reads the sources, and writes no `local` for a variable that the script changes, or that tasks both add to and read.
-An unseeded generator in an object gets `local`, where `send` gave every task the same numbers. What is left is desk-57.
+An unseeded generator in an object gets `local`, where `send` gave every task the same numbers. None of the nine is now wrong, and four of them raise. What is left is desk-57.
 
 ## Against Ray
 
 These are the 30 cases of the issue and its nightly job, in seconds, on four cores. **Each is one run on a machine whose load was over 100, and Ray ran half an hour earlier.**
-The same case took from 0.7 to 2.6 s in two runs, so trust no ratio under 3.
+Five cases were run again in pairs, beside other work, and the table has those runs. Ray's time for one fell from 1.5 to 0.54 s, so trust no ratio under 3.
 
 | Case | Ray | Unchanged | After `adopt --write` | Ratio |
 |---|---|---|---|---|
-| `nightly` | 35.79 | Raises | Fails |  |
+| `nightly` | 7.06 | Raises | 10.54 | 1.5 |
 | `app_logging_flag` | 0.12 | 0.22 |  | 1.8 |
 | `app_lazy_singleton` | 1.6 | 0.18 |  | 0.1 |
-| `app_curve_cache_filled_by_tasks` | 1.5 | 3.72 |  | 2.5 |
+| `app_curve_cache_filled_by_tasks` | 0.54 | 1.16 |  | 2.1 |
 | `app_quantlib_date_set_in_task` | 0.44 | 0.43 |  | 1.0 |
 | `app_run_id_and_start_time` | 0.07 | 0.07 |  | 1.0 |
-| `app_timing_decorator` | 0.96 | 1.95 |  | 2.0 |
+| `app_timing_decorator` | 1.4 | 3.73 |  | 2.7 |
 | `app_trade_id_counter` | 0.41 | 0.22 |  | 0.5 |
 | `app_loguru` | 0.17 | 0.25 |  | 1.5 |
 | `app_decimal_precision_in_task` | 1.48 | 1.05 |  | 0.7 |
@@ -71,7 +71,7 @@ The same case took from 0.7 to 2.6 s in two runs, so trust no ratio under 3.
 | `app_env_var_set_in_task` | 5.16 | 2.47 |  | 0.5 |
 | `mod_holidays_calendar` | 0.11 | Raises | 0.55 | 5.0 |
 | `mod_quantlib_conventions` | 0.69 | 0.3 |  | 0.4 |
-| `mod_unseeded_generator` | 0.12 | 0.25 |  | 2.1 |
+| `mod_unseeded_generator` | 0.07 | 0.31 |  | 4.4 |
 | `mod_jinja_report` | 0.15 | 1.92 | 0.24 | 1.6 |
 | `mod_prometheus_counters` | 0.14 | 0.13 |  | 0.9 |
 | `mod_fitted_model` | 4.92 | 7.97 | 5.06 | 1.0 |
@@ -83,8 +83,12 @@ The same case took from 0.7 to 2.6 s in two runs, so trust no ratio under 3.
 | `checkout_networkx` | 0.89 | Raises | Raises |  |
 | `checkout_pint` | 0.8 | Raises | 1.95 | 2.4 |
 | `checkout_holidays` | 0.36 | Raises | 4.9 | 13.6 |
-| `checkout_financepy` | Fails | Out of time |  |  |
-| `lib_dask_loop_with_own_module` | 3.82 | 10.5 |  | 2.7 |
+| `checkout_financepy` | 3.22 | 15.18 |  | 4.7 |
+| `lib_dask_loop_with_own_module` | 3.41 | 5.76 |  | 1.7 |
 | `lib_optuna_journal` | 2.33 | 2.43 |  | 1.0 |
 
-23 cases run unchanged, as the issue asks. Two still fail after `adopt`, and several are over twice as slow, so its other two goals are missed.
+24 cases run unchanged, where the issue asks for 23. Two still fail after `adopt`, and several are over twice as slow, so its other two goals are missed.
+SymPy and networkx were last tried on e64260da.
+
+The nightly job's times have Numba's cache filled. Ray took 35.8 s with an empty one. It raised unchanged because a worker skipped a memo's calls if only that memo's package was loaded.
+With a trial fix of that, it ran unchanged and right in 12.3 s. The fix that was kept, 890e3bd6, came later, and was not measured here.
