@@ -151,6 +151,8 @@ test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	$(MAKE) test-sim SEEDS=1000000
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --doubts
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --generators
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --actors
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --twins
 	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs
