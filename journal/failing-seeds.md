@@ -58,6 +58,7 @@ The two corrections that [the review](review-of-the-core.md) found too broad are
 65008736 and 42001129 still fail. In each a task brings down one node, and is blamed for three more that died under it. That is L8.
 2601 with `--generators` still fails. Its task left a node behind a cut, and was checked while it tried two dead ones. The oracle was made to look at the nodes that a task had just left,
 and that was undone, since it is the wider exemption that was refused for [K35](bugs/K35-handed-back-as-a-cut-heals.md).
+51030099 with `--generators` fails because a sleeping generator's next item counts as held, though it has never been made and takes no memory.
 51020115 fails too: a node with two leaking workers gave no alarm for 200 ms. That was not traced to the end.
 
 ## Still failing at 01d2fc6b

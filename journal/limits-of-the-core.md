@@ -55,7 +55,7 @@ This is what stays of known-4 and seeds-2. A value with no recipe does not fit i
 **Why it may have no mirror.** There are two cases.
 
 - No other node is in reach and has room. When `put` returns, the history in which the disk will fail looks like the one in which it will not. To refuse the value, or to wait for a node, would fail every program that spills on one machine.
-- Nothing holds it, and its mirror is still on its way. Promise 3 takes it out of memory within 30 s of its last live reference. Its owner may learn of that only after 23 s, and cannot tell such a release from a prompt one when it comes through another owner. A link can be too slow for any time that is left.
+- Nothing holds it, and its mirror is still on its way. Promise 3 takes it out of memory within 30 s of its last live reference. Its owner may learn of that only after 23 s, and cannot tell such a release from a prompt one when it comes through another owner. A link can be too slow for any time that is left. To keep the bytes in the node's private heap instead would be to keep the memory too.
   It takes a second fault to lose a held result in this way, since that result still has its own copy.
 
 **Why parity has a limit.** A code that adds r blocks to a value cannot survive every loss of r + 1 blocks, and none survives the loss of the disk. More parity only moves that number, as more copies do above.

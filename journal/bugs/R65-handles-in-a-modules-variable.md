@@ -1,4 +1,4 @@
-# R65: a handle in a module's variable leaks its value and its workers (open)
+# R65: a handle in a module's variable leaks its value and its workers
 
 Found by a tester, in the review of e9aff426.
 
@@ -40,6 +40,6 @@ The cases are in `tests/bugs/test_pauses_and_puts.py`.
 
 - **Mended.** A call whose arguments took over 10 s to pickle never returned: the caller's patches expired meanwhile, so it started again. They now last until the call ends (`slow_to_pickle`).
 - **Mended.** Retiring a worker that borrows lost a future's callback, and killed a subprocess, that a task had left. Those now keep a worker that has handles, as threads do (`has_left_running`).
-- **Open.** A worker that owns a result, such as a `put` that its task has returned, is not retired, and keeps its group's values (`owns_a_small_one`). It could be dismissed as a pool's worker is, whose node keeps its results.
+- **Mended.** A worker that owned a result, such as a `put` that its task had returned, was not retired, and kept its group's values (`owns_a_small_one`). It is now retired, and its node keeps its results. One that has pickled a handle still stays.
 
 A group's number was the same after each expiry.

@@ -247,11 +247,6 @@ def test_a_task_returns_an_instance_of_a_class_that_has_a_typing_form(site, form
     assert driver.read() is True
 
 
-OPEN_CASES = {
-    "test_an_old_groups_value_is_freed_though_its_worker_owns_a_small_one[returns_a_put]": "R65?",
-}
-
-
 IN_THE_OBJECT = edit("self.number = Trade.count = Trade.count + 1", "self.number = 1", "__main__.Trade.count")
 IN_THE_OBJECT += edit(
     "and Trade())", "and (last and setattr(last, 'number', last.number + 1) or last or Trade()))"
