@@ -14,6 +14,7 @@ from typing import Any, ClassVar
 
 from tenure import _native
 from tenure._api.results import get
+from tenure._values.set_orders import make
 
 Orders = dict[int, tuple[Any, list[Any]]]
 """By its `id`, each set with its members in the order in which they were added."""
@@ -63,6 +64,15 @@ class _Recording(pickle._Unpickler):
     def __init__(self, data: bytes, buffers: Iterable[Any] | None, orders: Orders) -> None:
         super().__init__(io.BytesIO(data), buffers=buffers)
         self._orders = orders
+
+    def find_class(self, module: str, name: str) -> Any:
+        """A batch's part makes its sets by a step of its own."""
+        return self._make if (found := super().find_class(module, name)) is make else found
+
+    def _make(self, kind: Any, order: list[Any]) -> object:
+        members = make(kind, order)
+        self._orders[id(members)] = members, order
+        return members
 
     def _add_members(self) -> None:
         members = self.stack.copy()
