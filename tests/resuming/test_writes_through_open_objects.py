@@ -6,11 +6,19 @@ START = """
 import contextlib, csv, glob, io, logging, sqlite3, zipfile
 from pathlib import Path
 OUT = Path(RUN + ".out")
+class Tee:
+    def __init__(self, *files):
+        self.files = files
+    def write(self, text):
+        [it.write(text) for it in self.files]
+    def flush(self):
+        pass
 """
 
 REPORTS = {
     "printed": ("sys.stdout = open(OUT, 'w', buffering=1)", "print(desk)", "OUT.read_text()"),
     "printed_to_memory": ("sys.stdout = io.StringIO()", "print(desk)", "sys.stdout.getvalue()"),
+    "printed_to_a_tee": ("sys.stdout = Tee(open(OUT, 'w', buffering=1))", "print(desk)", "OUT.read_text()"),
     "logged": ("logging.basicConfig(filename=OUT, filemode='w')", "logging.error(desk)", "OUT.read_text()"),
     "list_despite": ("sink = []", "sink.append(desk)", "sink"),
     "dict_despite": ("sink = {}", "sink[desk] = 1", "sink"),
@@ -56,6 +64,21 @@ tenure.get(tenure.checkpoint("price", price))
 print(OUT.read_text().count("priced"))
 """)
     assert [night.succeed(), night.succeed()] == ["1", "1"]
+
+
+def test_a_native_request_is_not_repeated_for_the_sake_of_a_report(night):
+    night.write(f"""{START}
+import ctypes
+logging.basicConfig(filename=OUT, filemode="w")
+def book():
+    ctypes.CDLL(None).connect(-1, None, 0)  # It has no socket, so it reaches nothing.
+    logging.error("booked")
+    print("requested")
+    return square.remote(2)
+init()
+tenure.get(tenure.checkpoint("book", book))
+""")
+    assert [night.succeed(), night.succeed()] == ["requested", ""]
 
 
 DOWNLOADS = {

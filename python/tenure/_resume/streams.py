@@ -17,11 +17,12 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._inspection.reach import parts_of
-from tenure._native import checksum
+from tenure._native import NativeFiles, checksum
 
 _DEEPEST = 3
 """A CSV writer or an archive has its file within so many references."""
-_NOT_ENTERED = type, ModuleType, FunctionType, list, tuple, set, deque
+_MOST_ITEMS = 16
+"""A longer list is data, and would be slow to search at each call."""
 
 
 class _Position(NamedTuple):
@@ -43,7 +44,7 @@ class Streams:
             is_a_log = _is_a_log(resource)
             if (self._watches_logs or not is_a_log) and (position := _position_of(resource)) is not None:
                 self._watched[id(resource)] = resource, None if is_a_log else _path_of(resource), position
-        elif depth and not issubclass(type(resource), _NOT_ENTERED):
+        elif depth and _may_hold_streams(resource):
             for part in parts_of(resource):
                 self.watch(part, depth - 1)
 
@@ -60,7 +61,10 @@ class Streams:
 
 
 class Output:
-    """What one call prints or logs to a report or to memory."""
+    """What one call prints or logs to a report or to memory, unless a native library has connected meanwhile.
+
+    That library may have written to a database, which must not be repeated for the sake of a log.
+    """
 
     def __init__(self) -> None:
         self.has_any = False
@@ -71,6 +75,7 @@ class Output:
         for stream, original in (sys.stdout, sys.__stdout__), (sys.stderr, sys.__stderr__):
             if stream is not original:
                 streams.watch(stream)
+        connections = NativeFiles.count_connections()
         for handler in handlers:
             handler.addFilter(self._note_record)
         try:
@@ -79,10 +84,17 @@ class Output:
             for handler in handlers:
                 handler.removeFilter(self._note_record)
             self.has_any |= streams.take_writes({})
+            self.has_any &= NativeFiles.count_connections() == connections
 
     def _note_record(self, _: logging.LogRecord) -> bool:
         self.has_any = True
         return True
+
+
+def _may_hold_streams(value: Any) -> bool:
+    if type(value) in (list, tuple, set, deque):
+        return len(value) <= _MOST_ITEMS
+    return not issubclass(type(value), type | ModuleType | FunctionType)
 
 
 def _is_a_log(stream: Any) -> bool:
