@@ -75,7 +75,7 @@ class Output:
         for stream, original in (sys.stdout, sys.__stdout__), (sys.stderr, sys.__stderr__):
             if stream is not original:
                 streams.watch(stream)
-        connections = NativeFiles.count_connections()
+        connections = NativeFiles.count_connections(on_this_thread=True)
         for handler in handlers:
             handler.addFilter(self._note_record)
         try:
@@ -84,7 +84,7 @@ class Output:
             for handler in handlers:
                 handler.removeFilter(self._note_record)
             self.has_any |= streams.take_writes({})
-            self.has_any &= NativeFiles.count_connections() == connections
+            self.has_any &= NativeFiles.count_connections(on_this_thread=True) == connections
 
     def _note_record(self, _: logging.LogRecord) -> bool:
         self.has_any = True

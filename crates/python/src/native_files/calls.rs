@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, mem, process, ptr};
 
 use super::linking::{self, Replacements};
-use super::{CONNECTIONS, DESCRIPTORS, Use, WATCHER};
+use super::{CONNECTIONS, CONNECTIONS_OF_THREAD, DESCRIPTORS, Use, WATCHER};
 
 const HERE: usize = libc::AT_FDCWD as usize;
 
@@ -123,6 +123,7 @@ impl Target {
             Self::Listed(folder) => Some((fs::read_link(link(folder)).ok()?, Use::List)),
             Self::Socket => {
                 CONNECTIONS.fetch_add(1, Ordering::Relaxed);
+                CONNECTIONS_OF_THREAD.set(CONNECTIONS_OF_THREAD.get() + 1);
                 None
             }
         }

@@ -7,6 +7,7 @@
 mod calls;
 mod linking;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
@@ -60,6 +61,10 @@ const GIL_PATIENCE: Duration = Duration::from_secs(2);
 
 static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
 
+thread_local! {
+    static CONNECTIONS_OF_THREAD: Cell<u64> = const { Cell::new(0) };
+}
+
 #[pyclass(module = "tenure._native", frozen)]
 pub struct NativeFiles;
 
@@ -110,8 +115,9 @@ impl NativeFiles {
 
     /// How often a library has connected a socket, or sent on one.
     #[staticmethod]
-    fn count_connections() -> u64 {
-        CONNECTIONS.load(Ordering::Relaxed)
+    #[pyo3(signature = (*, on_this_thread = false))]
+    fn count_connections(on_this_thread: bool) -> u64 {
+        if on_this_thread { CONNECTIONS_OF_THREAD.get() } else { CONNECTIONS.load(Ordering::Relaxed) }
     }
 
     /// Returns the links to `target` whose status has been asked for since the last call.
