@@ -235,6 +235,36 @@ CASES = {
         use, built = tenure.remote(lambda log, then: (log(), then(), RATE)[0]), tenure.per_worker(Logger)
         report([1, 1], lambda: [tenure.get(use.remote(built, it)) for it in (Lazy(), int)])
     """,
+    "a child does not miss its parent's change to a cached result": """
+        @functools.cache
+        def surface(): return [1]
+        def read(): return surface()[0]
+        def parent(bump):
+            surface()[0] += bump
+            return call(read)
+        report(1, lambda: call(parent, 0))
+        report("StateError", lambda: call(parent, 1))
+        class Smile:
+            def __call__(self):
+                surface()[0] += 1
+                return surface()[0]
+        stored = tenure.put(Smile())
+        report("StateError", lambda: call(lambda it: it() and call(run, stored), Smile()))
+        report(2, lambda: call(run, made(lambda: Smile()() and Smile())))
+    """,
+    "an actor's argument does not miss its change to a part of another global": """
+        BOOK = {"legs": [1]}
+        LEGS, desk = BOOK["legs"], Desk.remote()
+        tenure.get(desk.run.remote(lambda: LEGS.append(2)))
+        report(True, lambda: outcome(lambda: tenure.get(desk.run.remote(lambda: len(BOOK["legs"])))) != 1)
+    """,
+    "a task finds its builder's change to a cached result": """
+        @functools.cache
+        def settings(): return {"paths": 1}
+        def build(): settings()["paths"] += 1
+        read, built = tenure.remote(lambda _: settings()["paths"]), tenure.per_worker(build)
+        report([2, 2], lambda: [tenure.get(read.remote(built)) for _ in range(2)])
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})
@@ -403,4 +433,7 @@ def test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global(che
     check(source, may_refuse=False)
 
 
-OPEN_CASES = {"test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global": "names-3"}
+OPEN_CASES = {
+    "test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global": "names-3",
+    "test_code_has_the_variables_of_its_call[a task finds its builder's change to a cached result]": "names-51",
+}

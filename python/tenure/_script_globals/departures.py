@@ -231,6 +231,8 @@ class Departure:
         for name, ids in self._possible_holders() if kept else ():
             if name not in parts_of and (parts := {key: kept[key] for key in ids & kept.keys()}):
                 parts_of[name] = parts
+        if self._manifest is None and not self._is_result and scripts.current is None:
+            manifest.of_actors.update(it for it in own if isinstance(it, str) and it in parts_of)
         paths_in = functools.cache(self._paths_in)
         memory = {
             it: shared_parts.ids_of(each) for it, each in parts_of.items() if shared_parts.arrays_among(each)

@@ -20,7 +20,7 @@ from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import variables
 from tenure._script_globals.namespaces import Namespace
 from tenure._script_globals.variables import Variable, name_of
-from tenure._values import classes, quoted
+from tenure._values import cached_results, classes, quoted
 from tenure._values.pickling import failure_to_pickle
 from tenure._values.watch import Watch
 from tenure.exceptions import StateError
@@ -284,7 +284,7 @@ class Script:
             return changed
         filled = self.memos_among(changed, variable)
         if filled and (variable in self._own or all(type(it.read()) is MemoTable for it in filled.values())):
-            caches = filled.keys() - changes_of_the_task()
+            caches = filled.keys() - cached_results.changes_of_the_task()
         else:  # Nothing has seen these fills.
             caches = {name for name, it in filled.items() if has_only_constants(it)}
         return [it for it in changed if it not in caches]
@@ -443,9 +443,6 @@ current: Script | None = None
 
 script_id = int.from_bytes(os.urandom(8))
 """Stands for this driver's script, or for that of the job that this worker serves."""
-
-changes_of_the_task: Callable[[], Iterable[str]] = tuple
-"""Names what the running task has changed, apart from filling caches. `_functions.loaded` sets it."""
 
 note_arrival: Callable[[list[Variable]], object] = len
 """It is told what a value has brought to a task that has started. `_functions.loaded` sets it."""

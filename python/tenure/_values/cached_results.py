@@ -7,7 +7,8 @@ changed its directory since it filled the cache, any result may come from anothe
 
 import functools
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from typing import Any
 
 from tenure._inspection import declarations, modules, refusal
@@ -26,6 +27,11 @@ VARIABLE = "cached results"
 
 _SCOPE = Scope(modules.is_job, names_the_script=True)
 
+changes_of_the_task: Callable[[], Iterable[str]] = tuple
+"""Names what the running task has changed, apart from filling caches. `_functions.loaded` sets it."""
+
+is_for_a_result = ContextVar("is_for_a_result", default=False)
+"""A result's reader is no child of its task, so it must not expect that task's changes."""
 
 _filled_elsewhere = weakref.WeakSet[Any]()
 
@@ -47,11 +53,13 @@ add_audit_hook(["os.chdir"], _note_move)
 
 
 class Results:
-    """The mutable results that a function of the driver's has now."""
+    """The mutable results that a function has now. A task's count only once it has changed one of them."""
 
     def __init__(self, cached: Any) -> None:
         self._cache = Cache(cached, frozenset())
-        is_compared = classes.running is None and not declarations.is_local(_name_of(cached))
+        is_compared = (classes.running is None or is_edited(cached)) and not declarations.is_local(
+            _name_of(cached)
+        )
         self._objects = Objects(Contents(_SCOPE), watches=True) if is_compared else None
         self._version: object = self._cache.version()
         """That of the cache when its results were last found equal to `digests`."""
@@ -59,7 +67,7 @@ class Results:
 
     def has_changed(self) -> bool:
         if self._objects is None:
-            return bool(self.digests)
+            return bool(self.digests) or is_edited(self._cache.holder)
         if (version := self._cache.version()) == self._version and not self._objects.has_changed():
             return False
         self._version = None
@@ -91,6 +99,13 @@ class Results:
             for key, result, (_, value) in zip(keys, results, mutable, strict=True)
             if not result.unreadable
         }
+
+
+def is_edited(value: Any) -> bool:
+    """Whether the running task has changed one of this function's results, which a child would miss."""
+    if classes.running is None or type(value) is not Cached or not Cached.cache_info(value).currsize:
+        return False
+    return not is_for_a_result.get() and _name_of(value) in changes_of_the_task()
 
 
 def function_to_send(cached: Any, is_kept: bool) -> Callable[..., object]:
