@@ -39,3 +39,12 @@ One step failed in every interface when its variables were in a module: an argum
 ## What it does not cover
 
 It has eleven kinds of step, all written by the author of the test. It has no libraries' settings, threads, files or faults, and it runs on one CPU.
+
+## What more steps found
+
+A step that holds a view of a global array found that a per-worker object and an argument could hold two copies of one global, and that an array which only a value brings was read-only.
+Seed 3 then found an append that outlasted its task in 2 of 700 calls, since a singleton's fill accepted it.
+
+Eight more steps were tried once, in about 1,000 calls. They use a cached function, a memo with mutable entries, a default, a class's list, and a global that is a part of another. They found three more wrong answers.
+A child missed its parent's change to a cached result, and now raises. An actor's argument missed the actor's change to a part of another global. Both have tests of their own.
+The third is names-51, which is open, so those steps are not in the oracle yet. **A new kind of step has found more than new seeds have.**
