@@ -38,4 +38,4 @@ its constructor runs again in the same process, as it did before this change. Th
 
 Of the study's 31 counter-examples, 11 are right and 20 raise. The prototype was wrong on 3. Ten ordinary programs that each cost a worker for every task, or raised, now run in one worker (`test_programs_with_caches_and_settings.py`).
 
-Other ways to write a cache, such as `CACHE.get(key)` or an `init()` whose variable other functions read, cost a worker for each task. In the script they cost nothing before.
+[The shapes were widened later](what-caches-and-guards-use.md#memos). At first, other ways to write a cache, such as `CACHE.get(key)` or an `init()` whose variable other functions read, cost a worker for each task. In the script they cost nothing before.

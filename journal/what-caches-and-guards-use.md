@@ -83,3 +83,24 @@ One author wants other numbers in each task. Another seeds every task alike on p
 | draws-2, and the seeds from a counter | They hold. |
 | known-25 and known-26 | They hold where the variable steers native code. They are refuted for a library with no native call on that path, whose variable could be sent or undone. Those rows stay. |
 | ledger-41 and ledger-42 | They first held only in part, since a watch on pages sees a write to an array, and a dict's hit has a hook. As they are stated now, they hold. The check at each look-up was built because of that reading. |
+
+## What was not done
+
+**`Watch`, `Checksums` and `Version` remain beside the ledger.** They ask whether a *pickle* has changed, and the ledger asks whether a *digest* has. A digest leaves out cached properties, `local` attributes and libraries' caches, all of which a pickle has.
+So a caller that asked the ledger would send a stale pickle with no error. Both already rest on the same native `Parts` and `Signs`. By reading, about 130 lines of `watch.py` could go if the graph got a second mode, and `checksums.py` would stay for the pools.
+
+**The code grew.** Only the check of a function's labels, the reset of a child's globals, the second reader of bytecode and two copies of a walk were deleted.
+
+## What it costs
+
+These are CPU times on a machine at load 130, the best of nine runs, so trust only large ratios.
+
+| | In the driver | In a task |
+|---|---|---|
+| A hit of an `lru_cache` | 0.07 µs | 0.19 µs on Python 3.14, and 0.29 µs on 3.11 |
+| A hit of a memo, with a check at both `in` and `[]` (Python 3.11) | 0.10 µs | 1.1 µs |
+| A hit of a memo, with a check only at its test (chosen; Python 3.14) | 0.08 µs | 0.37 µs |
+
+**The slower items of a batch (ledger-45) were traced, and not mended.** Of the 1.25 µs that the check after an item took there, the settings of `decimal`, NumPy, `sys.argv` and the warning filters took about 0.7, the modules and the script 0.3, and the generators 0.2.
+The generators are now checked natively, which gave no gain that could be measured: an item took 1.7 µs of CPU at best, against 0.6 µs at b2aa64cc.
+The slower empty tasks were not traced. The driver's node thread takes three to four times the CPU of its submitting thread, so it bounds the rate, and its time varied by a factor of three between runs of either commit.

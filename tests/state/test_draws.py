@@ -395,3 +395,18 @@ def test_a_pools_calls_raise_unless_an_initializer_has_seeded_the_generator(run)
             assert [pool.submit(model.draw).result() for _ in range(3)] == [model.draw() for _ in range(3)]
         """
     run(source, model=SEEDED)
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-52")
+def test_a_task_that_kills_its_worker_at_random_has_other_numbers_at_its_retry(script, tmp_path):
+    script(f"""
+        import os, pathlib, random, tenure
+        first = pathlib.Path({str(tmp_path / "first")!r})
+        def work():
+            if not first.exists():
+                first.write_text(repr(random.random()))
+                os._exit(1)
+            return random.random()
+        tenure.init(num_cpus=1)
+        assert repr(tenure.get(tenure.remote(work).remote())) != first.read_text()
+        """).succeed()

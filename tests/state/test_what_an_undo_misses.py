@@ -138,3 +138,8 @@ def test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on(count_workers):
         def work(number): return shift_unless(READY), mark(), calendar.firstweekday()
         """
     count_workers(SHIFT + textwrap.dedent(source))
+
+
+@pytest.mark.xfail(strict=True, reason="known-25")
+def test_a_tasks_setting_inside_a_library_ends_with_it(count_workers):
+    count_workers(SHIFT + "def prepare(number): shift()")

@@ -121,7 +121,7 @@ class Uses:
             return [vars(value)]
         if is_remote(kind):
             return [value._function.function]
-        if kind is MemoTable:  # What tasks have stored comes from code that it has met.
+        if issubclass(kind, MemoTable):  # What tasks have stored comes from code that it has met.
             return [*itertools.islice(value.copy().values(), max(len(value) - len(value.of_tasks), 0))]
         if not issubclass(kind, type | ModuleType):
             return []

@@ -198,7 +198,9 @@ def join(copy: object, whereabouts: tuple[Place, Path, int | None, bool]) -> obj
         return copy
     if digest is not None and _compared.get((place, digest)) != id(part):
         if _digest_of(part) != digest:
-            if is_used and type(root) is not MemoTable:  # A memo's entries may be in another order here.
+            if is_used and not issubclass(
+                type(root), MemoTable
+            ):  # A memo's entries may be in another order here.
                 script.refuse(
                     f"A value holds a {type(copy).__name__} that is also a part of {name}. That has changed "
                     "since the value was stored. Pass the value itself as the argument, or put it after the "

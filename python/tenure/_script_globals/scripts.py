@@ -283,7 +283,9 @@ class Script:
         if not (changed := self.differences_in(variable)) or self.kept_for_good is not None:
             return changed
         filled = self.memos_among(changed, variable)
-        if filled and (variable in self._own or all(type(it.read()) is MemoTable for it in filled.values())):
+        if filled and (
+            variable in self._own or all(issubclass(type(it.read()), MemoTable) for it in filled.values())
+        ):
             caches = filled.keys() - cached_results.changes_of_the_task()
         else:  # Nothing has seen these fills.
             caches = {name for name, it in filled.items() if has_only_constants(it)}

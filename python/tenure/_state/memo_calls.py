@@ -15,7 +15,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._inspection import declarations, history, memos, modules
-from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.digests.built_in_types import CatchingMemoTable, MemoTable
 from tenure._inspection.memo_shapes import shapes_in
 from tenure._interpreter import bytecode
 from tenure._interpreter.main_module import script_globals
@@ -52,7 +52,11 @@ def of_caller(job: dict[str, ModuleType], inherited: Filled) -> Filled:
     for memo in (it for it in found if not declarations.is_local(it.name)):
         if memo.shape.kind == "singleton" and memo.read() is not None:
             keys[memo.name] = (None,)
-        elif memo.shape.kind == "keyed" and type(table := memo.read()) in (dict, MemoTable):
+        elif memo.shape.kind == "keyed" and type(table := memo.read()) in (
+            dict,
+            MemoTable,
+            CatchingMemoTable,
+        ):
             keys |= {memo.name: tuple(table)} if table and all(map(memos.is_plain_key, [*table])) else {}
     of_modules, of_script = _mentions_in(code) if (code := _running_script()) else (frozenset(), frozenset())
     assigned = {name for _, name in history.assigned.copy()}
@@ -99,7 +103,7 @@ class Repeater:
         """The comparison must find the caller's entries, and none that this worker's tasks have stored."""
         if (filled.keys or self._repeated) and self.is_due(filled):
             for memo in _memos_of(modules.job_modules()):
-                if type(table := memo.read()) is MemoTable and self._repeated.get(
+                if issubclass(type(table := memo.read()), MemoTable) and self._repeated.get(
                     memo.name
                 ) != filled.keys.get(memo.name):
                     table.forget()

@@ -143,18 +143,15 @@ RANDOM_GENERATORS = {
 }
 """In a worker, `draws` watches their states and sets them back. The ledger sees only their identity."""
 
+_STATELESS = """
+    abc annotationlib argparse array base64 bisect cmath collections contextlib copy csv dataclasses datetime
+    decimal enum fractions functools genericpath glob gzip hashlib heapq inspect io itertools json math
+    numbers operator pathlib pickle posixpath random re reprlib shutil statistics string struct textwrap
+    thread threading tomllib traceback types typing uuid warnings weakref zlib zoneinfo
+    dateutil numpy pandas polars scipy sklearn statsmodels tenure tqdm
+"""
 KEEP_NOTHING = {
-    **dict.fromkeys(("abc", "argparse", "array", "bisect", "cmath", "collections", "contextlib"), ""),
-    **dict.fromkeys(
-        ("copy", "csv", "dataclasses", "datetime", "decimal", "enum", "fractions", "functools"), ""
-    ),
-    **dict.fromkeys(
-        ("glob", "hashlib", "heapq", "io", "itertools", "json", "math", "operator", "pathlib"), ""
-    ),
-    **dict.fromkeys(("pickle", "posixpath", "random", "re", "statistics", "string", "struct", "thread"), ""),
-    **dict.fromkeys(("threading", "tomllib", "types", "typing", "uuid", "warnings", "weakref"), ""),
-    **dict.fromkeys(("genericpath", "zoneinfo", "dateutil", "numpy", "pandas", "polars", "scipy"), ""),
-    **dict.fromkeys(("sklearn", "statsmodels", "tenure", "tqdm"), ""),
+    **dict.fromkeys(_STATELESS.split(), ""),
     **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
     "builtins": "setattr",
     "logging": "addFilter addHandler",

@@ -40,11 +40,6 @@ class MemoTable(dict[object, object]):
             self.on_change()
         return dict.__contains__(self, key)
 
-    def __getitem__(self, key: object) -> object:
-        if self.have_inputs_changed():
-            self.on_change()
-        return dict.__getitem__(self, key)
-
     def get(self, key: object, default: object = None, /) -> object:
         return dict.__getitem__(self, key) if key in self else default
 
@@ -60,6 +55,15 @@ class MemoTable(dict[object, object]):
         """Drops the entries that tasks have stored, or only the last of those."""
         for _ in range(len(self.of_tasks) if last is None else min(last, len(self.of_tasks))):
             self.pop(self.of_tasks.pop(), None)
+
+
+class CatchingMemoTable(MemoTable):
+    """For a memo that catches `KeyError`. Any other has asked first, so a second check would only slow it."""
+
+    def __getitem__(self, key: object) -> object:
+        if self.have_inputs_changed():
+            self.on_change()
+        return dict.__getitem__(self, key)
 
 
 def _items(view: Iterable[tuple[object, object]]) -> list[object]:

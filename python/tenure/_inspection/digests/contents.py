@@ -185,7 +185,7 @@ class Contents:
             return self._parts_of_immutable(value.__wrapped__, type(value.__wrapped__), content)
         if definitions.is_definition(kind):
             return self._parts_of_name(value, content)
-        if kind is MemoTable:
+        if issubclass(kind, MemoTable):
             return None if self.scope.is_for_calls else ["memo"]
         if kind is dict or kind is list:
             module = sys.modules.get(value.get("__name__", "")) if kind is dict else None
@@ -231,7 +231,7 @@ class Contents:
             content.is_volatile = True
             flags = () if self.scope.is_for_calls else [obj.flags.writeable]  # A copy may have others.
             return ["array", *libraries.parts_of_array(obj), *flags]
-        if kind is MemoTable:
+        if issubclass(kind, MemoTable):
             hold(obj)
             return ["dict", *NATIVE_BASES[dict](obj)]
         if kind is libraries.Memory:

@@ -58,6 +58,10 @@ class Store:
     def is_full(self) -> bool:
         return False
 
+    def is_gone(self, is_shared: Callable[[object], bool]) -> bool:
+        """Whether no task can find its entries any more, as when a value had brought the cache."""
+        return self.value is None and not self.size()
+
     def use_count(self) -> int | None:
         """How often it has handed out a result, if it knows."""
         return None
@@ -122,6 +126,9 @@ class _Property(Store):
     def drop(self, last: int) -> None:
         properties.forget(self._holder, self._attribute)
 
+    def is_gone(self, is_shared: Callable[[object], bool]) -> bool:
+        return not is_shared(self._holder)
+
     def is_set_up(self) -> bool:
         return False
 
@@ -152,6 +159,9 @@ class _Lasting:
         self._uses: dict[bool, Uses] = {}
 
     def add(self, store: Store, count: int, is_shared: Callable[[object], bool]) -> None:
+        if store not in self.counts and len(self.counts).bit_count() == 1:
+            for gone in [it for it in self.counts if it.is_gone(is_shared)]:
+                del self.counts[gone]
         self.counts[store] += count
         keys = [key for key, _ in store.entries(count) if not memos.is_constant_key(key)]
         if keys:

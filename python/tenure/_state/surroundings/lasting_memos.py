@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from tenure._inspection import memos, modules
-from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.digests.built_in_types import CatchingMemoTable, MemoTable
 from tenure._inspection.digests.ledger import Ledger
 from tenure._inspection.memos import Memo
 from tenure._native import Signs
@@ -37,7 +37,7 @@ def find(ledger: Ledger, mentioned: Container[str]) -> dict[str, tuple[Memo, boo
 
     def may_last(memo: Memo) -> bool:
         value = memo.read()
-        is_new_table = memo.shape.kind == "keyed" and type(value) is not MemoTable
+        is_new_table = memo.shape.kind == "keyed" and not issubclass(type(value), MemoTable)
         if is_new_table and (type(value) is not dict or not ledger.has_one_holder_of(value)):
             return False
         return memo.shape.name not in mentioned and not memos.is_mentioned_elsewhere(memo, functions)
@@ -49,7 +49,8 @@ class Table(Store):
     """A keyed memo."""
 
     def __init__(self, memo: Memo, hooks: Hooks) -> None:
-        table, self.inputs = MemoTable(memo.read()), Signs()
+        kind = CatchingMemoTable if "KeyError" in memo.function.__code__.co_names else MemoTable
+        table, self.inputs = kind(memo.read()), Signs()
         self.inputs.spend()
         table.have_inputs_changed, table.on_change = (
             self.inputs.have_changed,
@@ -57,8 +58,16 @@ class Table(Store):
         )
         self.name = table.name = memo.name
         table.on_store, table.of_tasks = functools.partial(hooks.on_result, self), []
-        self._table, self.function = weakref.ref(table), (memo.function, memo.receiver)
+        self._table, self._function, self._receiver = (
+            weakref.ref(table),
+            weakref.ref(memo.function),
+            memo.receiver,
+        )
         memo.write(table)
+
+    @property
+    def function(self) -> object:  # type: ignore[override]
+        return self._function(), self._receiver
 
     def size(self) -> int:
         return len(self._table() or ())

@@ -57,7 +57,7 @@ class Region:
         before = {*self._tables, *(it.name for it in self.singletons if not it.is_empty())}
         self.singletons = [it for it in lasting if it.shape.kind != "keyed"]
         for memo in lasting:
-            if memo.shape.kind == "keyed" and type(memo.read()) is not MemoTable:
+            if memo.shape.kind == "keyed" and not issubclass(type(memo.read()), MemoTable):
                 self._tables[memo.name], had_tables = lasting_memos.Table(memo, self._hooks), -1
         if len(self._tables) != had_tables:
             self.ledger.accept()
@@ -164,5 +164,5 @@ class Script(Region):
         return {
             it.name.rpartition(".")[2]
             for it in self._namespace.copy().values()
-            if type(it) is MemoTable and not it.name.startswith("__main__.")
+            if issubclass(type(it), MemoTable) and not it.name.startswith("__main__.")
         }
