@@ -65,7 +65,7 @@ Seconds until all values are read, for a first launch and a relaunch, with `init
 | The same, and it appends to a list | 1.6 / 1.6 | 2.1 / 4.1 |
 | 1,000 chains of 20 tasks | 0.7 / 0.8 | 1.7 / 0.8 |
 
-`test_generated_nights.py` crosses inputs, changes and restarts, and compares each night with an unbroken run. 110 seeds had no wrong cell. Dormant tasks are not in the simulator.
+`test_generated_nights.py` crosses inputs, changes and restarts, and compares each night with an unbroken run. 110 seeds had no wrong cell. The simulator has dormant tasks under `--dormant`.
 
 ## What is left
 

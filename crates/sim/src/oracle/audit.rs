@@ -204,7 +204,7 @@ impl Oracle {
         self.check_hears_of_death(reader, read, env)?;
         for &result in &read.results {
             let Some(died) = self.history.life(result.owner).died else { continue };
-            let since = died.max(read.asked);
+            let since = died.max(read.asked).max(self.when_final_for(reader, read, result.owner, env));
             let waited = env.now() - since;
             ensure!(
                 waited <= OWNER_LOST_LIMIT

@@ -124,9 +124,9 @@ fn a_lost_attempts_late_call_is_refused() {
 /// calls-1. The lost attempt is neither the first ancestor of the caller nor among the nearest.
 #[test]
 fn so_is_one_from_far_below_it() {
-    let descend = |task, _| on(4, [with_actor(task), get_latest()]);
+    let descend = |task, _| on(4, [with_actor(task)]);
     let chain = (0..15).fold(on(4, calls_twice()), descend);
-    let lost = on(2, [call([]), with_actor(chain), get_latest()]);
+    let lost = on(2, [call([]), with_actor(chain), sleep(10.0)]);
     let script = lose_with_a_late_call(lost, |task| on(1, [with_actor(task), get_latest()]));
     let never = Duration::from_secs(70);
     script

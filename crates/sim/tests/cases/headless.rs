@@ -44,6 +44,7 @@ fn a_task_that_was_wrongly_told_of_a_loss_runs_again_on_another_worker() {
         saw(report, "error", 2..=2);
         saw(report, "task: run again", 1..=1);
         saw(report, "process: killed", ..1);
+        saw(report, "worker: declined", ..1);
     });
 }
 

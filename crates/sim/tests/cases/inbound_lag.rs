@@ -24,6 +24,15 @@ fn a_driver_that_is_behind_runs_nothing_twice() {
         .check(|report| saw(report, "task: run again", ..1));
 }
 
+/// When most nodes seem late, the driver takes the fleet for overloaded, and that alone spares their tasks.
+#[test]
+fn nor_does_one_that_waits_for_a_single_node() {
+    let task = submit(Task::new([sleep(12.0)], vec![value(LARGE, &[])]), &[], &[]);
+    Script::new(2, [sleep(1.0), task])
+        .at(1.1, swamp(DRIVER, 5))
+        .check(|report| saw(report, "task: run again", ..1));
+}
+
 #[test]
 fn a_head_that_is_behind_declares_nobody_dead() {
     Script::new(20, [sleep(60.0)])

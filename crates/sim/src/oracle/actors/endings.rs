@@ -8,7 +8,7 @@ use tenure_core::{ActorEnd, Cause, Failure, OwnerId, Time};
 use crate::env::Env;
 use crate::is_driver;
 use crate::oracle::attempts::Run;
-use crate::oracle::{Call, Oracle, Read, Value};
+use crate::oracle::{Call, Exemption, Oracle, Read, Value};
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -39,7 +39,10 @@ impl Oracle {
             Cause::ActorUnavailable { may_have_run } if may_have_run || call.runs.get() == 0 => {
                 let is_withdrawn =
                     !may_have_run && is_driver(call.id.owner) && self.was_out_of_reach(call, env);
-                is_withdrawn || self.has_lost_its_process(call, failure)
+                let is_damaged = self.results[&failure.result].rotten_on.contains(&failure.node);
+                is_withdrawn
+                    || self.has_lost_its_process(call, failure)
+                    || env.exemptions.grant(is_damaged.then_some(Exemption::OnlyCopyDamaged), failure.result)
             }
             _ => false,
         }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use tenure_core::timing::{CALL_AWAITS_FAULT_FOR, DORMANCY};
 use tenure_core::{Cause, Failure, NodeId, OwnerId, Time};
 
 use crate::env::Env;
 use crate::is_driver;
 use crate::oracle::{Call, Oracle, Read};
+use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
 const PASSES_WITHIN: Duration = Duration::from_secs(3);
@@ -31,9 +33,12 @@ impl Oracle {
             return Ok(false);
         }
         let result = read.results[0];
-        let has_state = self.running.contains_key(&reader)
-            && self.actors.first_use.get(&reader).is_some_and(|&since| since <= read.asked);
-        ensure!(!has_state || is_passed_on, StateSeesNoGuess, result, "{reader:?} is shown {failure:?}");
+        ensure!(
+            !self.has_state(reader, read) || is_passed_on,
+            StateSeesNoGuess,
+            result,
+            "{reader:?} is shown {failure:?}"
+        );
 
         let is_of_silence = matches!(failure.cause, Cause::OwnerLost | Cause::ActorUnavailable { .. });
         if !(is_of_silence || failure.is_shelved)
@@ -59,6 +64,33 @@ impl Oracle {
             "{failure:?} is shown {age:?} after the last fault"
         );
         Ok(true)
+    }
+
+    fn has_state(&self, reader: OwnerId, read: &Read) -> bool {
+        self.running.contains_key(&reader)
+            && self.actors.first_use.get(&reader).is_some_and(|&since| since <= read.asked)
+    }
+
+    /// The contract has code with state wait until the loss of an owner is final. Any other reader is owed its error at once.
+    pub(in crate::oracle) fn when_final_for(
+        &self,
+        reader: OwnerId,
+        read: &Read,
+        owner: OwnerId,
+        env: &Env,
+    ) -> Time {
+        let stopped = self.history.stopped.get(&owner.node).filter(|_| self.has_state(reader, read));
+        let Some(&stopped) = stopped else { return Time::default() };
+        let verdict = self.history.declared_at(owner.node).filter(|&at| at >= stopped).unwrap_or(env.now());
+        let heard = verdict.max(env.troubles.hindered_until(&[Site::Head, Site::Node(reader.node)]));
+        let mut calls =
+            self.actors.running.iter().filter(|it| it.0 == reader).filter_map(|it| self.call_of(it.1));
+        heard
+            + match self.history.taken_for_silent_drivers.contains(&owner.node) {
+                true if !self.actors.servers.contains(&reader) => DORMANCY,
+                true if calls.any(|call| call.task.max_retries != Some(0)) => CALL_AWAITS_FAULT_FOR,
+                _ => Duration::ZERO,
+            }
     }
 
     /// When the last fault ended. A crash ends with its verdict, but a driver that died in silence may still be expected back.
