@@ -97,5 +97,12 @@ The pins in `cases/release_seeds.rs` follow whichever seeds still show known-61.
 
 ## `crashes_spare_their_neighbours`
 
-It passed once, in 38 s on four busy cores. Nothing was changed for it, and the cause of its timeouts was not found.
-In a smaller stand-in, 100 crashes raised the time for 50,000 tasks from 4.4 s to 11.5 s. A guess is that each new worker imports the scenario's modules again.
+The time goes to imports. Each of its 100 crashes costs a new worker, and each new worker imports every module that has filled `kit.SCENARIOS`, as in [the three slow scenarios](ci.md#the-three-slow-fault-scenarios). One of those imports pandas and SciPy.
+
+| The scenarios' modules | CPU to import them | One run each, on four cores, with the machine's load near 110 |
+|---|---|---|
+| All four | 1.71 s, so about 170 s in all | 203 of 50,000 reads timed out at 60 s. |
+| Only its own, for diagnosis | 0.11 s | It passed in 41 s. |
+
+Four CPUs need 43 s for those imports alone. The other 41 s were not broken down, and include a line that the scenario writes for each read.
+**This is not fixed.** A job's fork server could import such modules once, or a worker could import what fills a registry only when a task reads that.

@@ -37,6 +37,26 @@ It was stopped after 137 of 155 bugs, and had found 132.
 - **Missed by their named cases:** "A worker in doubt is given work" and "Inbound lag: a node counts silence while it is behind". Neither was traced.
 - **Not found in 1,000 seeds:** "A reader lets go of a value before it is listed for the handles inside", "A dead owner's covers end at once" and "A follower counts though its leader's output was not accepted".
 
+## The later runs
+
+The machine's load was near 100 throughout. The model checks ran on 68729a50, and broke no property.
+
+| Faults | Millions of states |
+|---|---|
+| `crash,haste` | arguments 27.5, input 27.4, value 28.5 |
+| `worker,haste` | value 60.6 |
+
+**Still not finished:** the four with `silence` (`results`, `nested`, `third-party` and `rejoin`), and both `four-roles`.
+
+| Planted bugs | Outcome |
+|---|---|
+| 17 of the 18 that had never run, and the two that were changed | Their cases found them. "An ordinary attempt that has lost to a confined one is always killed" has no case, and its seeds were not reached. |
+| The model's | It found the six that it had time for, of ten. Two of those are among the three that 1,000 seeds had missed. So the depth-first search has now been seen to fail. |
+| "A worker in doubt is given work" | The worker declined that work, which hid the bug. Its case now requires that none declines, and finds it. |
+| "A node counts silence while it is behind" | Its case has four late nodes, and probably passed because the driver took the fleet for overloaded. A new case with one finds it. |
+| "A follower counts though its leader's output was not accepted" | **Still missed** by the cases of followers. From reading, most paths to that line have given the follower up already. |
+| Ten new ones, of actors and dormant tasks | Each is found by the check that it is aimed at. One was missed until its case stopped waiting at each level. |
+
 ## Generators in the simulator
 
 `--generators` turns some of a seed's tasks into generators, and `cargo test` runs 200 such seeds. Plain seeds 0 to 99 gave the same counts before and after. Actors' generators are not covered.
