@@ -88,3 +88,14 @@ None was removed. `crates/sim/tests/large_tables` is new.
   row for a forged call, and did finish, but the limit is 10,000. The test now fixes the pace at a real node's, which is what it had before.
 - The seeds in `cases/seeds.rs` that were picked for what happens in them are replayed at a real node's pace too.
 - [R194](bugs/R194-stalled-task-that-spins.md) is fixed, and its test no longer expects a panic.
+
+## The `del` of a long list
+
+The thread that dropped a list waited for the node, so `del` took as long as the freeing: 11 to 22 s for ten million results. A release may come late with no harm.
+So once 512 have come in a row, the rest go to a queue of their own (`crates/node/src/driver.rs`). The node takes 2,048 of those in a turn, and never before a request that was sent earlier.
+
+With `many_results.py --per-task 50`, on four shared cores of a busy machine and a build without LTO, `del` took 0.84 s for 2.5 million results and 1.95 s for ten million. Other threads' calls took 0.01 s at most meanwhile.
+
+The freeing itself is no cheaper, and the goal of a tenth was missed. The 2.5 million were reclaimed after 12.4 s, which would break promise 3 at ten million on those cores.
+The run of ten million gave no figure for that, since `tenure status` listed no nodes at its end. The cause was not found.
+A result costs the owner's loop about 1.4 µs and its store about as much. The owner's profile is flat, and is mostly lookups in tables and the allocator, so a tenth needs results to be freed a page at a time.
