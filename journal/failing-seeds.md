@@ -56,6 +56,7 @@ The two corrections that [the review](review-of-the-core.md) found too broad are
 
 42015683, 42016060, 43000557, 43000759 and 80651 pass, and were not traced to the end, so their timing may be all that has changed.
 65008736 and 42001129 still fail. In each a task brings down one node, and is blamed for three more that died under it. That is L8.
+51031834 is L8 too: five nodes in a row died under a sound task.
 2601 with `--generators` still fails. Its task left a node behind a cut, and was checked while it tried two dead ones. The oracle was made to look at the nodes that a task had just left,
 and that was undone, since it is the wider exemption that was refused for [K35](bugs/K35-handed-back-as-a-cut-heals.md).
 51030099 with `--generators` fails because a sleeping generator's next item counts as held, though it has never been made and takes no memory.
