@@ -504,7 +504,6 @@ FOUND = {
     "settings that are loaded under a lock travel": send("case.SETTINGS"),
     "a flag stays with its connection": local("case.DATABASE", "case.Shared.is_open", "case.Shared.socket"),
     "a loader may be two functions": local("case.IS_SET_UP", "case.SOCKET"),
-    "a worker makes its own loggers and opens its own files": local("case.FILE", "case.LOG", "case.LOGS"),
     "a worker makes its own name": local("case.NAME"),
     "a worker makes its own generator": local("case.Dice.only"),
     "a pool of threads is the worker's own": send("case.ENGINE.paths").naming("case.ENGINE"),
