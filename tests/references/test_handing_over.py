@@ -229,8 +229,3 @@ def test_originals_and_twins_are_reclaimed(cluster, trace):
     finish(*(handle for pair in handles for handle in pair))
     del handles
     cluster.wait_until_empty()
-
-
-OPEN_CASES = {"test_a_handle_that_a_generator_yields_is_handed_over": "known-14"}
-
-EXPECTED_ERRORS = {"test_a_handle_that_a_generator_yields_is_handed_over": "has died or left"}

@@ -156,7 +156,11 @@ fn check_modules(interpreter: &Path, modules: &[String]) -> Result<()> {
 fn drain(node: &RunningNode, timeout: Duration, is_cut_short: &AtomicBool) {
     info!("draining for up to {timeout:?}; signal again to stop at once");
     node.drain();
-    if node.wait_until_stopped(timeout).is_none() {
+    let last_part = timeout / 5;
+    if node.wait_until_stopped(timeout - last_part).is_none() {
+        node.hurry_drain();
+    }
+    if node.wait_until_stopped(last_part).is_none() {
         warn!(
             "stopping before it has drained, so some tasks will run again, and what its workers' threads \
              and finalizers have yet to write is lost; see --drain-timeout"

@@ -23,7 +23,7 @@ use tokio::task::unconstrained;
 
 use crate::folder::{self, Folder};
 use crate::phase::{Phase, SharedPhase};
-use crate::shell::{Shell, Tether};
+use crate::shell::{DrainOrder, Shell, Tether};
 use crate::{NodeOptions, OwnJob, Requests, StartError, Stopped};
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
@@ -38,7 +38,7 @@ pub struct RunningNode {
     phase: Arc<SharedPhase>,
     own_job: Arc<OwnJob>,
     pid: u32,
-    thread: Mutex<Option<(orders::Sender<()>, JoinHandle<()>)>>,
+    thread: Mutex<Option<(orders::Sender<DrainOrder>, JoinHandle<()>)>>,
 }
 
 /// Returns once the node listens. It joins the cluster in the background.
@@ -51,7 +51,7 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
-    let (order, orders) = orders::channel(1);
+    let (order, orders) = orders::channel(2);
     let own_job = Arc::<OwnJob>::default();
     let tether = Tether {
         id,
@@ -126,9 +126,18 @@ impl RunningNode {
 
     /// Has the node finish its tasks, hand over its copies and then stop. It returns at once.
     pub fn drain(&self) {
+        self.order(DrainOrder::Begin);
+    }
+
+    /// Has the drain stop waiting for pools, so that their workers can still end in good order.
+    pub fn hurry_drain(&self) {
+        self.order(DrainOrder::Hurry);
+    }
+
+    fn order(&self, what: DrainOrder) {
         if let Some((order, _)) = &*self.thread.lock() {
             // It fails only if the node has stopped, or has this order already.
-            let _ = order.try_send(());
+            let _ = order.try_send(what);
         }
     }
 

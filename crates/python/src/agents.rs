@@ -9,13 +9,16 @@ use tenure_insight::{Cluster, Survey};
 
 use crate::driver;
 
-/// The nodes that can have an agent: each one's id, its machine's name, whether it runs tasks, and whether it drains.
+/// The fields of `tenure._submit.agents.Host`.
+type Host = (u64, String, bool, bool, bool);
+
+/// The nodes that can have an agent: each one's id, its machine's name, and whether it runs tasks, drains, or is a spot node.
 #[pyfunction]
-pub fn agent_hosts(py: Python<'_>, address: &str) -> PyResult<Vec<(u64, String, bool, bool)>> {
+pub fn agent_hosts(py: Python<'_>, address: &str) -> PyResult<Vec<Host>> {
     let cluster = cluster(py, address)?;
     let nodes = py.detach(|| cluster.status()).map_err(driver::could_not_connect)?.nodes.into_iter();
     let hosts = nodes.filter(|it| it.alive && !it.has_driver);
-    Ok(hosts.map(|it| (it.node.0, it.hostname, it.cpus.0 > 0, it.draining.is_some())).collect())
+    Ok(hosts.map(|it| (it.node.0, it.hostname, it.cpus.0 > 0, it.draining.is_some(), it.spot)).collect())
 }
 
 /// See [`Survey::ask_agents`]. It also returns the nodes that are silent.

@@ -299,8 +299,22 @@ impl Client {
         Ok(self.dashboard_url.get_or_try_init(py, || py.detach(find))?.clone())
     }
 
-    fn define(&self, code: Bound<'_, Code>, name: String, options: Options<'_>) -> PyResult<Template> {
-        Template::define(self.open_session()?, code, name, options).inspect_err(doubt::note_error)
+    #[pyo3(signature = (code, name, options, submits = false))]
+    fn define(
+        &self,
+        code: Bound<'_, Code>,
+        name: String,
+        options: Options<'_>,
+        submits: bool,
+    ) -> PyResult<Template> {
+        Template::define(self.open_session()?, code, name, options, submits).inspect_err(doubt::note_error)
+    }
+
+    /// Those of the nodes that take tasks, as far as this process's node knows. It needs no head.
+    fn count_cpus(&self, py: Python<'_>) -> PyResult<u64> {
+        let reply = self.open_session()?.channel.ask(py, None, Request::CountCpus)?;
+        let Reply::Cpus(_, count) = reply else { unreachable!("{reply:?} answers a CountCpus") };
+        Ok(count)
     }
 
     /// Whether the template is this client's, and not an earlier one's.

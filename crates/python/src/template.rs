@@ -119,6 +119,7 @@ pub struct Options<'py> {
     timeout: Option<f64>,
     group: Option<(u64, bool)>,
     home: Option<u64>,
+    has_sole_worker: bool,
     deferred_from: Option<u32>,
     role: String,
 }
@@ -159,6 +160,7 @@ impl Template {
         code: Bound<'_, Code>,
         name: String,
         options: Options<'_>,
+        submits: bool,
     ) -> PyResult<Self> {
         let (py, name) = (code.py(), crate::text::short_name(&name));
         let Options { num_returns, retry_exceptions, .. } = &options;
@@ -217,6 +219,8 @@ impl Template {
             },
             timeout: options.timeout.map(Duration::from_secs_f64),
             hand_over: options.hand_over,
+            submits,
+            has_sole_worker: options.has_sole_worker,
             renames: Default::default(),
         };
         template.id =

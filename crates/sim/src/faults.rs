@@ -184,6 +184,7 @@ fn crash_node(slot: Slot, manner: Manner, restart_after: Duration, world: &mut W
 fn drain(node: NodeId, restart_after: Duration, world: &mut World) {
     let machine = world.machines.get_mut(node).expect("it was struck");
     if machine.restart_after.replace(restart_after).is_none() {
+        world.oracle.history.drained.insert(node, world.env.now());
         world.env.agenda.after(Duration::ZERO, Action::Tell(node, Event::FromHead(FromHead::Drain)));
         world.env.agenda.after(DRAIN_TIMEOUT, Action::Stop(node));
     }

@@ -108,6 +108,11 @@ class Options(NamedTuple):
         return None
 
     @property
+    def has_sole_worker(self) -> bool:
+        """Whether its group has only one worker, whose state later calls need."""
+        return False
+
+    @property
     def deferred_from(self) -> int | None:
         """From this argument on, a handle arrives as a function that loads its value."""
         return None

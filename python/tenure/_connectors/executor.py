@@ -12,8 +12,9 @@ import functools
 import logging
 import os
 import threading
+import time
 import weakref
-from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
+from _queue import Empty, SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -36,6 +37,7 @@ from tenure.exceptions import (
     StateError,
     TaskError,
     TaskTimeoutError,
+    TenureError,
     WorkerCrashedError,
 )
 
@@ -51,6 +53,7 @@ The second is a node. `shutdown` waits until the workers there have flushed thei
 """
 
 _SESSION_POLL_S = 1.0
+_RECOUNT_EVERY_S = 1.0
 _ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
 """A `TaskError` can be of these classes too, if the call has passed on its child's error."""
 
@@ -59,7 +62,7 @@ class Executor(concurrent.futures.Executor):
     """Runs calls as tasks, in workers of its own. As in a process pool, arguments and results are copies.
 
     Args:
-        max_workers: How many calls may be in the cluster at once. The default is twice its CPUs now.
+        max_workers: How many calls may be in the cluster at once. The default grows with its CPUs.
         initializer: Is called with `initargs` in each worker, before this executor's first call there.
         mp_context: Is ignored. Nodes start the workers.
         options: Those of `tenure.remote`, for every call.
@@ -85,9 +88,10 @@ class Executor(concurrent.futures.Executor):
         self._only_worker = only_worker.Record() if max_workers == 1 else None
         if max_workers == 1:  # A backup attempt would run in another worker.
             self._task = self._task.options(backup=False)
-        self._tasks, self._name = variants_of(self._task), options.get("name")
+        self._tasks, self._name = variants_of(self._task, max_workers == 1), options.get("name")
         self._client = session.client()
         self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
+        self._recount_at = None if max_workers else time.monotonic() + _RECOUNT_EVERY_S
         self._pool = Pool("fork of one" if max_workers == 1 else "fork", initializer, initargs, is_fork=True)
         self._lock = threading.Lock()
         self._queued: deque[tuple[CallFuture[Any], Call, str, int]] = deque()
@@ -244,7 +248,7 @@ class Executor(concurrent.futures.Executor):
         try:
             while self._queued and len(self._running) < self._max_workers and not self._awaits_room:
                 self._start_next()
-            if self._running and (event := self._events.get()) is not None:
+            if self._running and (event := self._next_event()) is not None:
                 self._on_done(*event)
         finally:
             with self._lock:
@@ -252,6 +256,20 @@ class Executor(concurrent.futures.Executor):
                     self._resolver.release(self)
         if self._is_shut_down and not self._has_work():
             self._end_pool()
+
+    def _next_event(self) -> tuple[CallFuture[Any], Future[Any]] | None:
+        if self._recount_at is None:
+            return self._events.get()
+        if (left_s := self._recount_at - time.monotonic()) > 0:
+            with contextlib.suppress(Empty):
+                return self._events.get(timeout=left_s)
+        self._recount_at = time.monotonic() + _RECOUNT_EVERY_S
+        with contextlib.suppress(TenureError):  # If the session has ended, so will the calls.
+            self._grow_to(self._client.count_cpus())
+        return None
+
+    def _grow_to(self, cpus: int) -> None:
+        self._max_workers = max(self._max_workers, 2 * cpus)
 
     def _start_next(self) -> None:
         future, call, name, site = self._queued[0]  # It stays there meanwhile, for `shutdown` to wait for.

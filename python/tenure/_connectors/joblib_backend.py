@@ -30,6 +30,8 @@ _BATCH_S = 0.2
 """joblib's times include a batch's wait for a worker."""
 _GROWTH = 4
 """A batch cannot be split, so a few quick calls must not make the next one huge."""
+_PRE_DISPATCH = "2*n_jobs"
+"""joblib's default. A program that has set its own means to bound its memory."""
 _INITIALIZER_OPTIONS = {"initializer", "initargs"}
 _TASK_OPTIONS = set(Options._fields)
 
@@ -79,6 +81,7 @@ class _Batches(Executor):
         self._pool = pool
         self._is_aborted = False
         self.shared: _Shared = {}
+        self.on_growth: Callable[[int], None] = lambda cpus: None
 
     def _pack(self, call: functools.partial[Any], function: object) -> Call:
         calls: Calls = call.args[0].items
@@ -111,6 +114,10 @@ class _Batches(Executor):
         super()._start(future, call, name)
         if self._is_aborted:
             self._cancel_running()
+
+    def _grow_to(self, cpus: int) -> None:
+        super()._grow_to(cpus)
+        self.on_growth(cpus)
 
     def _end_pool(self) -> None:
         """The backend does."""
@@ -172,6 +179,8 @@ class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
         self._options = options
         self._pool: Pool | None = None
         self._max_workers: int | None = None
+        self._effective = self._cpus = 0
+        """How many CPUs joblib was told of, and for how many it has sent batches."""
         self._batches: _Batches | None = None
         self._pace, self._batch_size = sizes.Pace(), 1
 
@@ -199,7 +208,7 @@ class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
         own.parallel, own._batches, own._pace, own._batch_size = parallel, None, sizes.Pace(), 1
         own._pool = Pool("spawn", **self._initializer | given)
         own._options = self._options | {name: options[name] for name in options.keys() & _TASK_OPTIONS}
-        own._max_workers = None if n_jobs in (None, -1) else effective
+        own._max_workers, own._effective = None if n_jobs in (None, -1) else effective, effective
         return effective
 
     def start_call(self) -> None:
@@ -209,6 +218,17 @@ class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
             self._pool = Pool("spawn")
         self._pool.follow_caller()
         self._batches = _Batches(self._max_workers, self._pool, **self._options)
+        if str(self.parallel.pre_dispatch).replace(" ", "") == _PRE_DISPATCH:
+            self._batches.on_growth, self._cpus = self._dispatch_more, self._effective
+
+    def _dispatch_more(self, cpus: int) -> None:
+        """joblib sends two batches for each CPU at first, and then one whenever another has ended."""
+        parallel, lacking = self.parallel, 2 * (cpus - self._cpus)
+        self._cpus = max(self._cpus, cpus)
+        with parallel._lock:
+            for _ in range(lacking):
+                if getattr(parallel, "_original_iterator", None) is not None:
+                    parallel.dispatch_next()
 
     def stop_call(self) -> None:
         # The arrays may be changed before the next call.

@@ -25,6 +25,7 @@ class Host(NamedTuple):
     machine: str
     runs_tasks: bool
     is_draining: bool
+    is_spot: bool
 
 
 class Found(NamedTuple):
@@ -54,7 +55,9 @@ class Agents(NamedTuple):
         hosts = list(map(Host._make, _native.agent_hosts(self.heads)))
         random.shuffle(hosts)
         one_of_each = {it.machine: it for it in hosts}
-        return sorted(hosts, key=lambda it: (it.is_draining, it.runs_tasks, one_of_each[it.machine] != it))
+        return sorted(
+            hosts, key=lambda it: (it.is_draining, it.is_spot, it.runs_tasks, one_of_each[it.machine] != it)
+        )
 
     def ask(self, node: int, *requests: Request, patience_s: int = SLOW_S) -> Any:
         """Returns the answer to the last."""

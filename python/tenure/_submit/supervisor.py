@@ -83,6 +83,7 @@ class Supervisor:
         others.sort(
             key=lambda it: (
                 it.is_draining,
+                it.is_spot,
                 it.machine == os.uname().nodename,
                 it.node not in self._standbys,
                 it.runs_tasks,

@@ -139,6 +139,8 @@ pub enum Request {
     Whereabouts(RequestId, Vec<ResultId>),
     /// Answered at once by `Provenance`.
     Provenance(RequestId, ResultId),
+    /// Answered by `Cpus`.
+    CountCpus(RequestId),
     /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
     Hint(RequestId, Hint),
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
@@ -336,6 +338,8 @@ pub enum Reply {
     /// One for each result asked about.
     Whereabouts(RequestId, Vec<Whereabouts>),
     Provenance(RequestId, Option<Box<crate::Provenance>>),
+    /// How many the nodes that take tasks have.
+    Cpus(RequestId, u64),
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
     Stream(RequestId, crate::StreamReply),
     Actor(crate::ActorReply),

@@ -4,8 +4,8 @@ use super::Node;
 use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Life, Message, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Killing, Life, Message,
+    NodeId, Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -17,6 +17,11 @@ impl Node {
                 if self.runner.allows_submit(process, Caller::Other, &mut services.cx)
                     && self.allows_use_of_actors(process)
                 {
+                    let how = if how == Killing::Exit && self.runner.is_moving(process) {
+                        Killing::Move
+                    } else {
+                        how
+                    };
                     let services = &mut self.services;
                     services.cx.send(actor.owner.node, Message::Actor(ActorMessage::Kill(actor, how)));
                     self.owners.of(process).expect("it is alive").forget_actors_address(actor, services);
@@ -57,6 +62,7 @@ impl Node {
                     owner.on_own_actor_retiring(services.cx.now);
                 }
             }
+            ActorMessage::Move(attempt) => self.runner.move_actor(SlotId { submitter: from, attempt }),
             ActorMessage::AskIfRestarted(asker, actor) => {
                 let was = self.owners.get(actor.owner).is_some_and(|it| it.was_actor_restarted(actor.seq));
                 services.cx.send(from, Message::Actor(ActorMessage::WasRestarted(asker, was)));

@@ -48,6 +48,7 @@ mod health;
 mod hubs;
 mod job_lanes;
 pub(crate) mod lanes;
+mod lasting;
 mod link_share;
 mod locality;
 mod loss_rate;

@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::services::Services;
 use crate::signal::{ReadEnd, ReadId, Signal, SlotId};
 use crate::{
-    Credit, Ending, Generator, JobId, Message, ProcessId, Reach, Reply, Sealed, StreamItem, StreamMessage,
-    StreamReply, TaskId,
+    Credit, Ending, Generator, JobId, Message, Output, OwnerId, ProcessId, Reach, Reply, Sealed, StreamItem,
+    StreamMessage, StreamReply, TaskId,
 };
 
 /// One attempt of a generator.
@@ -89,14 +89,14 @@ impl Producer {
         &mut self,
         process: ProcessId,
         (id, task, job): (SlotId, TaskId, JobId),
-        (item, reach): (Sealed, Reach),
+        (item, reach, lender): (Sealed, Reach, Option<OwnerId>),
         services: &mut Services,
     ) {
         if self.cut_short.is_some() {
             return outputs::discard_value(process, &item, services);
         }
         let output = match outputs::store_all(process, task.item(self.sent), job, [item], services) {
-            Ok(mut outputs) => outputs.remove(0),
+            Ok(mut outputs) => Output { lender, ..outputs.remove(0) },
             Err(full) => return self.cut_short = Some(Ending::NoRoom(full)),
         };
         let item = StreamItem { attempt: id.attempt, task, index: self.sent, output, reach };
@@ -149,11 +149,17 @@ impl Runner {
         let slot = self.slots.slot(id);
         let would_count = worker.doubts.is_empty() && !worker.has_met_shutdown && !slot.met_passing_failure;
         let reach = if loaded_names || slot.has_used_actors { Reach::Names } else { slot.reach };
+        let lender = slot.lender(process, self.is_spot, &services.cx).filter(|_| !item.inner.is_empty());
         let producer = slot.producer.get_or_insert_default();
         if !would_count {
             producer.cut_short.get_or_insert(Ending::Abandoned);
         }
-        producer.send(process, (id, slot.attempt.task, slot.template.job.id), (item, reach), services);
+        producer.send(
+            process,
+            (id, slot.attempt.task, slot.template.job.id),
+            (item, reach, lender),
+            services,
+        );
     }
 }
 

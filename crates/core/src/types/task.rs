@@ -81,6 +81,10 @@ pub struct Template {
     /// Whether the handles that its tasks make and return become their callers'. `None` leaves that to their ancestors, then to
     /// their job, and then to their nodes.
     pub hand_over: Option<bool>,
+    /// Its code looks as if it submits tasks.
+    pub submits: bool,
+    /// Its group has only one worker, so later tasks need all that it leaves there.
+    pub has_sole_worker: bool,
     /// For the handles inside its code and its tasks' arguments. Only a twin's template has any.
     pub renames: crate::Renames,
 }
@@ -111,6 +115,8 @@ impl Template {
             backup: BackupRule::IfStuck,
             role: crate::Role::Task,
             hand_over: None,
+            submits: false,
+            has_sole_worker: false,
             renames: crate::Renames::default(),
         }
     }

@@ -21,6 +21,8 @@ pub enum ActorMessage {
     },
     /// No handle is left, so the actor of this epoch should clean up and exit.
     Retire(AttemptId),
+    /// The same once it has no call under way, since its host is draining. Its waiting calls go to its next life.
+    Move(AttemptId),
     /// Answered by `WasRestarted`.
     AskIfRestarted(Wanter, ActorId),
     WasRestarted(Wanter, bool),
@@ -155,6 +157,8 @@ pub enum Killing {
     AllowingRestart,
     /// The actor itself has asked to end.
     Exit,
+    /// It has cleaned up after [`ActorMessage::Move`].
+    Move,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -217,6 +217,8 @@ pub enum Message {
     // An attempt's submitter and its runner, about the tasks that it has submitted
     /// Ahead of its `Ended`: some of its descendants are unfinished.
     HasChildren(AttemptId),
+    /// From a spot node: a task of this function has submitted another, though its template did not say so.
+    Submits(crate::FunctionId),
     /// Kill the attempt, and cancel its descendants by force, so that the task can run again. Answered by `AllEnded`.
     GiveUp(AttemptId),
     /// Neither the attempt nor any of its descendants can run any more.

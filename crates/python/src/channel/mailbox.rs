@@ -215,6 +215,7 @@ impl Contents {
             | Reply::Supplied { request, .. }
             | Reply::Whereabouts(request, _)
             | Reply::Provenance(request, _)
+            | Reply::Cpus(request, _)
             | Reply::Obstacle(request, _)
             | Reply::ExitLosses(request, _)
             | Reply::Stream(request, _)

@@ -83,6 +83,15 @@ pub fn keep_freed_memory() {
     }
 }
 
+/// For a worker that has been idle for a while.
+pub fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and locks each part of the heap that it works on.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 unsafe extern "C" {
     static stdout: *mut libc::FILE;
 }

@@ -99,6 +99,8 @@ pub struct History {
     pub died_in_silence: FxHashSet<NodeId>,
     /// When each node was first welcomed.
     admitted: FxHashMap<NodeId, Time>,
+    /// When each node was told to drain.
+    pub drained: FxHashMap<NodeId, Time>,
     /// When each node last went without draining, or had its connections reset.
     pub disturbed_at: FxHashMap<NodeId, Time>,
     /// How many rebuilds each node has begun.

@@ -316,6 +316,7 @@ impl Process {
             | Reply::Supplied { .. }
             | Reply::Whereabouts(..)
             | Reply::Provenance(..)
+            | Reply::Cpus(..)
             | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }

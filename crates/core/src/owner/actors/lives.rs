@@ -33,6 +33,12 @@ pub(super) const RETIRE_WITHIN: Duration = Duration::from_secs(6);
 pub(super) struct Life {
     stage: Stage,
     restarts: u32,
+    /// A drain has made it start again, which uses no restart.
+    has_moved: bool,
+    /// The latest attempt that has been told to exit, since its host is draining.
+    moving: Option<AttemptId>,
+    /// The host of its current attempt is draining.
+    has_notice: bool,
     /// The callers to tell of the next change.
     watchers: BTreeSet<OwnerId>,
     /// Set once no handle is left: when it is killed, unless it has exited.
@@ -41,6 +47,12 @@ pub(super) struct Life {
     held_again_by: Option<Time>,
     /// Since when it has had its inputs, and no node has had room for it.
     unplaced_since: Option<Time>,
+}
+
+impl Life {
+    fn was_restarted(&self) -> bool {
+        self.restarts > 0 || self.has_moved
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +71,9 @@ pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, is_named: bool)
         Life {
             stage,
             restarts: 0,
+            has_moved: false,
+            moving: None,
+            has_notice: false,
             watchers: BTreeSet::new(),
             retire_by: None,
             held_again_by: None,
@@ -85,7 +100,7 @@ pub(super) fn on_up(state: &mut OwnerState, seq: TaskSeq, address: ActorAddress,
     else {
         return;
     };
-    life.stage = Stage::Up(address);
+    (life.stage, life.has_notice) = (Stage::Up(address), false);
     if life.retire_by.is_some() {
         cx.send(address.host, Message::Actor(ActorMessage::Retire(address.epoch)));
     }
@@ -103,7 +118,7 @@ pub(super) fn is_alive(state: &OwnerState, seq: TaskSeq) -> bool {
 }
 
 pub(super) fn was_restarted(state: &OwnerState, seq: TaskSeq) -> bool {
-    state.actors.lives.get(&seq).is_some_and(|life| life.restarts > 0)
+    state.actors.lives.get(&seq).is_some_and(Life::was_restarted)
 }
 
 /// An attempt of any task has ended. If that is an actor's death, this counts it, and returns an outcome that counts for nothing.
@@ -120,6 +135,8 @@ pub(in crate::owner) fn count_death(
     {
         return outcome;
     }
+    let life = state.actors.lives.get_mut(&seq).expect("it was just found");
+    life.has_notice |= services.placement.is_draining(runner);
     match outcome {
         Outcome::Returned { .. } => end(state, seq, ActorEnd::Exited, services),
         Outcome::WorkerDied(exit) => on_death(state, seq, Some(exit), services),
@@ -130,7 +147,7 @@ pub(in crate::owner) fn count_death(
     Outcome::HandedBack
 }
 
-/// Uses a restart, or ends the life if it has none left.
+/// Uses a restart, unless a drain is the cause. A life that has none left ends even then, since it would lose its state unseen.
 fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: &mut Services) {
     let may_restart = may_restart(state, seq);
     let life = state.actors.lives.get_mut(&seq).expect("it has a run");
@@ -138,7 +155,9 @@ fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: 
     if life.retire_by.is_some() {
         end(state, seq, ActorEnd::Unreferenced, services);
     } else if may_restart {
-        (life.stage, life.restarts) = (Stage::Starting, restarts.saturating_add(1));
+        let is_move = std::mem::take(&mut life.has_notice);
+        (life.stage, life.restarts) = (Stage::Starting, restarts.saturating_add(u32::from(!is_move)));
+        life.has_moved |= is_move;
         announce(state, seq, &mut services.cx);
     } else {
         end(state, seq, ActorEnd::Crashed { exit, restarts }, services);
@@ -150,7 +169,7 @@ fn may_restart(state: &mut OwnerState, seq: TaskSeq) -> bool {
 }
 
 pub(super) fn kill(state: &mut OwnerState, seq: TaskSeq, how: Killing, services: &mut Services) {
-    let Some(&Life { retire_by, .. }) = state.actors.lives.get(&seq) else { return };
+    let Some(&Life { retire_by, moving, .. }) = state.actors.lives.get(&seq) else { return };
     match how {
         Killing::AllowingRestart if may_restart(state, seq) => {
             if let Some(Phase::Placed(host, epoch)) = state.tasks.phase(seq) {
@@ -159,8 +178,15 @@ pub(super) fn kill(state: &mut OwnerState, seq: TaskSeq, how: Killing, services:
             }
         }
         Killing::AllowingRestart | Killing::ForGood => end(state, seq, ActorEnd::Killed, services),
-        Killing::Exit if retire_by.is_some() => end(state, seq, ActorEnd::Unreferenced, services),
+        Killing::Exit | Killing::Move if retire_by.is_some() => {
+            end(state, seq, ActorEnd::Unreferenced, services)
+        }
         Killing::Exit => end(state, seq, ActorEnd::Exited, services),
+        Killing::Move => {
+            if matches!(state.tasks.phase(seq), Some(Phase::Placed(_, epoch)) if moving == Some(epoch)) {
+                kill(state, seq, Killing::AllowingRestart, services);
+            }
+        }
     }
 }
 
@@ -239,9 +265,27 @@ fn warn_if_unplaced(state: &mut OwnerState, Services { cx, placement, .. }: &mut
     }
 }
 
+/// An actor that has a restart left leaves a draining node, once another could take it.
+fn move_off_draining_nodes(state: &mut OwnerState, Services { cx, placement, .. }: &mut Services) {
+    for (&seq, life) in &mut state.actors.lives {
+        let Stage::Up(ActorAddress { host, epoch, .. }) = life.stage else { continue };
+        if placement.is_draining(host) && life.moving != Some(epoch) {
+            life.has_notice = true;
+            let template = &state.tasks.get(seq).expect("it has a run").template;
+            if template.max_retries.is_none_or(|most| life.restarts < most)
+                && placement.policy.has_well_node_for(template)
+            {
+                life.moving = Some(epoch);
+                cx.send(host, Message::Actor(ActorMessage::Move(epoch)));
+            }
+        }
+    }
+}
+
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     await_holders(state, services);
     warn_if_unplaced(state, services);
+    move_off_draining_nodes(state, services);
     if state.actors.lives_end_at.is_some_and(|due| due <= services.cx.now) {
         while let Some(&seq) = state.actors.lives.keys().next() {
             end(state, seq, ActorEnd::OwnerLost, services);
@@ -292,7 +336,7 @@ pub(super) fn find(
     let status = match life.stage {
         Stage::Up(address) => ActorStatus::Up(address),
         Stage::Stopping => ActorStatus::Stopping,
-        _ if life.restarts > 0 || is_held_up => ActorStatus::Restarting,
+        _ if life.was_restarted() || is_held_up => ActorStatus::Restarting,
         Stage::Unnamed | Stage::Starting => ActorStatus::Starting,
     };
     if !matches!(status, ActorStatus::Up(address) if address.epoch > ended) {

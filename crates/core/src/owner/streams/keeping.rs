@@ -5,24 +5,35 @@
 
 use super::ItemDigest;
 use super::attempts::{self, Feed};
-use crate::owner::copies::securing;
+use crate::owner::copies::securing::{self, Insecure};
 use crate::owner::lineage;
 use crate::owner::results::entry::{Stage, Value};
 use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending;
+use crate::owner::twins::grafting::{self, Container};
+use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Unavailable};
 use crate::timing::DISK_REST;
-use crate::{AttemptId, Cause, ResultId, StreamItem, TaskSeq, Time};
+use crate::{AttemptId, Cause, OwnerId, ResultId, StreamItem, TaskSeq, Time};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Unready {
     digest: ItemDigest,
     has_recipe: bool,
     is_listed: bool,
     fetch: Fetch,
     shortage_since: Option<Time>,
+    /// It is set until twins have taken the place of the handles that the item hands over.
+    lent: Option<Box<Lent>>,
+}
+
+#[derive(Clone, Debug)]
+struct Lent {
+    lender: OwnerId,
+    container: Container,
+    is_under_way: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,14 +58,20 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
         is_listed: true,
         fetch: Fetch::Done,
         shortage_since: None,
+        lent: None,
     };
-    if !output.inner.is_empty() {
+    // Nobody will read an item of a closed stream.
+    let is_wanted = !state.streams.open[&task.seq].is_closed;
+    let has_lent = |lender: &OwnerId| output.inner.iter().any(|handle| handle.owner == *lender);
+    if let Some(lender) = output.lender.filter(|&it| is_wanted && it != task.owner).filter(has_lent) {
+        let container = Container { result, inner: output.inner.clone(), renames: Default::default() };
+        unready.lent = Some(Box::new(Lent { lender, container, is_under_way: false }));
+    } else if !output.inner.is_empty() {
         let borrowed = state.results.contain(result, &output.inner, services);
         unready.is_listed =
             !services.borrows.wait(Gate::Item { task, attempt, index }, &borrowed, &mut services.cx);
     }
-    // Nobody will read an item of a closed stream.
-    if !has_recipe && item.copy().is_some() && !state.streams.open[&task.seq].is_closed {
+    if !has_recipe && item.copy().is_some() && is_wanted {
         unready.fetch = fetch(state, task.seq, (attempt, index), services);
     }
     state.streams.feeds.get_mut(&task.seq).expect("it has just yielded").unready.push_back(unready);
@@ -74,7 +91,7 @@ fn fetch(
 fn make_ready(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
     while let OwnerState { streams, waiters, .. } = state
         && let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task))
-        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done, .. }) =
+        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done, lent: None, .. }) =
             feed.unready.front()
     {
         feed.unready.pop_front();
@@ -88,6 +105,59 @@ fn make_ready(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
         stream.ready += 1;
         let recipe = has_recipe.then(|| lineage::weigh(state, task, item));
         ending::make_ready(state, task, item, recipe, services);
+    }
+    graft_first(state, task, services);
+}
+
+/// Has the first unready item's handles handed over, if that is due and its runner answers.
+fn graft_first(state: &mut OwnerState, task: TaskSeq, services: &Services) {
+    let Some(feed) = state.streams.feeds.get_mut(&task) else { return };
+    let item = (Ended::alone(feed.attempt, state.results.owner.task(task)), feed.accepted());
+    if let Some(lent) = feed.unready.front_mut().and_then(|first| first.lent.as_mut())
+        && !lent.is_under_way
+        && !services.cx.suspicion.is_suspect(feed.runner)
+    {
+        lent.is_under_way = true;
+        let (lender, container) = (lent.lender, lent.container.clone());
+        grafting::begin_item(state, item, lender, container);
+    }
+}
+
+/// An item has come to hold these handles of other owners'.
+pub(in crate::owner) fn await_listing(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    (attempt, index): (AttemptId, u32),
+    borrowed: &[ResultId],
+    services: &mut Services,
+) {
+    let gate = Gate::Item { task: state.results.owner.task(task), attempt, index };
+    if let Some(unready) = unready(state, task, (attempt, index)) {
+        unready.is_listed = !services.borrows.wait(gate, borrowed, &mut services.cx);
+    }
+}
+
+/// An item's twins no longer need their lender, or cannot be had. If that is only silent, the next tick tries again.
+pub(in crate::owner) fn on_grafted(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    which @ (_, index): (AttemptId, u32),
+    outcome: Result<(), Insecure>,
+    services: &mut Services,
+) {
+    let Some(unready) = unready(state, task, which) else { return };
+    match outcome {
+        Ok(()) => {
+            unready.lent = None;
+            make_ready(state, task, services);
+            attempts::grant_credit(state, task, services);
+        }
+        Err(Insecure::Freed(handle)) => on_listed(state, task, which, Some(handle), services),
+        Err(Insecure::Unavailable(_)) => {
+            unready.lent.iter_mut().for_each(|lent| lent.is_under_way = false);
+            state.results.drop_inner(task.item(index), services);
+            grafting::on_undone(state, task);
+        }
     }
 }
 
@@ -147,6 +217,7 @@ pub(in crate::owner) fn on_fetched(
 
 /// Resumes the interrupted fetches once the runner answers again. If it no longer has one of those items, the task starts again.
 pub(super) fn fetch_again(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
+    graft_first(state, task, services);
     let Some(feed) = state.streams.feeds.get(&task) else { return };
     let now = services.cx.now;
     let is_due = |it: &Unready| {
@@ -170,6 +241,9 @@ pub(super) fn fetch_again(state: &mut OwnerState, task: TaskSeq, services: &mut 
 
 /// Makes an attempt's unready items pending again.
 pub(super) fn undo(state: &mut OwnerState, task: TaskSeq, feed: &Feed, services: &mut Services) {
+    if feed.unready.front().is_some_and(|first| first.lent.is_some()) {
+        grafting::on_undone(state, task);
+    }
     for item in unready_indexes(feed).map(|index| task.item(index)) {
         state.results.entry(item).stage = Stage::Pending;
         state.results.drop_inner(item, services);

@@ -154,7 +154,7 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
     if std::mem::take(&mut state.tasks.run(seq).is_woken_by_answer) && phase == Phase::Stalled {
         return;
     }
-    if matches!(phase, Phase::Securing { .. }) {
+    if state.twins.are_awaited_by(seq) {
         return twins::grafting::review(state, seq, services);
     }
     stalling::look(state, seq, services);
@@ -409,7 +409,8 @@ fn reconsider(state: &OwnerState, seq: TaskSeq, choice: Choice, services: &mut S
     let (task, policy) = (state.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
     let should_move = task.run.as_deref().is_some_and(should_move);
-    if task.template.chosen_node() == Some(choice.node) {
+    let must_last = policy.avoids_spot(&task.template) && !policy.is_spot(choice.node) && !should_move;
+    if must_last || task.template.chosen_node() == Some(choice.node) {
         return Some(choice);
     }
     if task.template.spread || should_move {

@@ -353,6 +353,14 @@ pub(super) fn on_duplicated(
     }
 }
 
+/// Whether the node has a copy of the twin, which waits for those of its task's other outputs.
+pub(in crate::owner) fn has_duplicate(state: &OwnerState, twin: Seq, node: NodeId) -> bool {
+    let mut asking = state.twins.questions.range(..=TaskSeq::of_first_output(twin));
+    let awaiting = asking.next_back().and_then(|(task, _)| state.twins.awaiting.get(task));
+    let Some(Awaiting { step: Step::Duplicating(values), lent, .. }) = awaiting else { return false };
+    lent.iter().zip(values).any(|(lent, (_, at))| lent.twin == twin && *at == Some(node))
+}
+
 /// A question has come to nothing, so the twin starts again with locating its originals.
 pub(super) fn ask_again_soon(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
     if state.twins.awaiting.contains_key(&seq) {

@@ -16,6 +16,7 @@ use crate::owner::copies::securing::{self, Insecure};
 use crate::owner::results::Results;
 use crate::owner::results::entry::Entry;
 use crate::owner::state::OwnerState;
+use crate::owner::streams::keeping;
 use crate::owner::tasks::{Phase, RunKind, dormant};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -31,6 +32,8 @@ const SEARCH_FOR_CYCLES_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub(super) struct Wait {
     attempt: AttemptId,
+    /// It is set if the output is a generator's item. Those take turns.
+    item: Option<u32>,
     lender: OwnerId,
     /// The outputs whose graft has yet to come.
     containers: Vec<Container>,
@@ -68,7 +71,16 @@ fn wait_of(state: &mut OwnerState, ended: Ended, lender: OwnerId) -> (&mut Wait,
     let is_new = !twins.waits.contains_key(&seq);
     twins.unasked.extend(is_new.then_some(seq));
     let (containers, awaited, added) = Default::default();
-    let new = Wait { attempt: ended.id, lender, containers, awaited, handles: 0, added, is_over: false };
+    let new = Wait {
+        attempt: ended.id,
+        item: None,
+        lender,
+        containers,
+        awaited,
+        handles: 0,
+        added,
+        is_over: false,
+    };
     (twins.waits.entry(seq).or_insert(new), is_new)
 }
 
@@ -83,6 +95,29 @@ pub(in crate::owner) fn begin(
     let (wait, is_new) = wait_of(state, ended, lender);
     wait.containers.push(container);
     is_new
+}
+
+/// The same for the first of a generator's items that is not ready.
+pub(in crate::owner) fn begin_item(
+    state: &mut OwnerState,
+    (ended, index): (Ended, u32),
+    lender: OwnerId,
+    container: Container,
+) {
+    let wait = wait_of(state, ended, lender).0;
+    (wait.item, wait.containers) = (Some(index), vec![container]);
+}
+
+/// Tells the task's outputs how their wait has ended.
+fn conclude(state: &mut OwnerState, seq: TaskSeq, outcome: Result<(), Insecure>, services: &mut Services) {
+    let Some(wait) = state.twins.waits.get_mut(&seq) else { return };
+    wait.is_over = true;
+    let attempt = wait.attempt;
+    let Some(index) = wait.item else { return securing::on_secured(state, seq, attempt, outcome, services) };
+    if outcome.is_ok() {
+        state.twins.waits.remove(&seq);
+    }
+    keeping::on_grafted(state, seq, (attempt, index), outcome, services);
 }
 
 /// Has a twin's outputs wait for these of its handles, so that no value is ready before those that it was made from.
@@ -125,12 +160,13 @@ pub(super) fn on_graft(
     let Some(wait) = state.twins.waits.get_mut(&seq).filter(|wait| !wait.containers.is_empty()) else {
         return;
     };
-    let (attempt, lender, containers) = (wait.attempt, wait.lender, std::mem::take(&mut wait.containers));
+    let Wait { attempt, item, lender, .. } = *wait;
+    let containers = std::mem::take(&mut wait.containers);
     let Some(graft) = graft.filter(|graft| graft.cover.owner == lender) else {
         // A worker that dies whenever it has returned its handles must not have its task run for ever.
         let mut inner = containers.iter().flat_map(|container| &container.inner);
         let lost = *inner.find(|handle| handle.owner == lender).expect("it was asked for");
-        return securing::on_secured(state, seq, attempt, Err(Insecure::Freed(lost)), services);
+        return conclude(state, seq, Err(Insecure::Freed(lost)), services);
     };
     let mut grafter = Grafter::new(state, seq, &graft, &containers);
     for task in &graft.tasks {
@@ -151,8 +187,10 @@ pub(super) fn on_graft(
     if borrows.wait(Gate::Container(graft.cover), &borrowed, cx) {
         borrows.hold(graft.cover, cx);
     }
-    let gate = Gate::Output { owner: owner.process, task: seq, attempt, was_withheld: false };
-    if let Phase::Securing { pending, .. } = &mut state.tasks.run(seq).phase {
+    if let Some(index) = item {
+        keeping::await_listing(state, seq, (attempt, index), &borrowed, services);
+    } else if let Phase::Securing { pending, .. } = &mut state.tasks.run(seq).phase {
+        let gate = Gate::Output { owner: owner.process, task: seq, attempt, was_withheld: false };
         *pending += u32::from(borrows.wait(gate, &borrowed, cx));
     }
     let wait = state.twins.waits.get_mut(&seq).expect("it was just found");
@@ -298,11 +336,7 @@ fn existing(state: &OwnerState, original: ResultId, maturity: &Maturity) -> Opti
 pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let is_open = |wait: &&mut Wait| !wait.is_over && wait.containers.is_empty();
     while let Some(wait) = state.twins.waits.get_mut(&seq).filter(is_open) {
-        let Some(&twin) = wait.awaited.last() else {
-            wait.is_over = true;
-            let attempt = wait.attempt;
-            return securing::on_secured(state, seq, attempt, Ok(()), services);
-        };
+        let Some(&twin) = wait.awaited.last() else { return conclude(state, seq, Ok(()), services) };
         if awaiting::is_cut_off(state, twin) {
             return abandon(state, seq, services);
         }
@@ -315,15 +349,7 @@ pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &
 
 /// The lender is lost or silent, so the task runs again.
 pub(super) fn abandon(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
-    if let Some(attempt) = state.twins.waits.get(&seq).map(|wait| wait.attempt) {
-        securing::on_secured(
-            state,
-            seq,
-            attempt,
-            Err(Insecure::Unavailable(Unavailable::NoSource)),
-            services,
-        );
-    }
+    conclude(state, seq, Err(Insecure::Unavailable(Unavailable::NoSource)), services);
 }
 
 /// The task's outputs have been put back as they were.

@@ -25,7 +25,6 @@ use std::sync::{Arc, Weak};
 use smallvec::SmallVec;
 
 use super::state::OwnerState;
-use super::tasks::Phase;
 use super::tasks::ending::RunEnd;
 use crate::services::Services;
 use crate::{
@@ -119,6 +118,11 @@ impl Twins {
         }
     }
 
+    /// Whether an output of the task waits for twins.
+    pub fn are_awaited_by(&self, task: TaskSeq) -> bool {
+        self.waits.contains_key(&task)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unasked.is_empty()
     }
@@ -188,7 +192,7 @@ pub(super) fn give_up_questions(
         state.twins.questions.iter().filter(|(_, it)| is_hopeless(it)).map(|(&seq, _)| seq).collect();
     for seq in hopeless {
         state.twins.questions.remove(&seq);
-        if matches!(state.tasks.phase(seq), Some(Phase::Securing { .. })) {
+        if state.twins.are_awaited_by(seq) {
             grafting::abandon(state, seq, services);
         } else {
             awaiting::ask_again_soon(state, seq, &mut services.cx);

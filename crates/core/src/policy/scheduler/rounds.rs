@@ -69,6 +69,7 @@ impl Scheduler {
     /// It looks at no more than `limit` tasks. Most may be stale, or only move to a node's queue, so windows do not bound it.
     pub fn begin_round(&mut self, limit: usize, now: Time) -> Round {
         let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
+        self.lasting.count_waits(now);
         for (id, queue) in self.ready.queues() {
             if self.best(queue).is_some() {
                 open.push(self.turn_of(id, None, queue.first()));
@@ -113,7 +114,13 @@ impl Scheduler {
     /// Says when another round is due, even if nothing happens meanwhile.
     pub fn end_round(&mut self, round: Round) -> Option<Time> {
         self.rotation.end_round(round.now);
-        let due = self.locality.next_theft().into_iter().chain(self.next_routing_review(round.now)).min();
+        let mut due = self.locality.next_theft().into_iter().chain(self.next_routing_review(round.now)).min();
+        for (_, queue) in self.ready.queues().take_while(|_| self.fleet.is_mixed()) {
+            if self.lasting.is_wanted_by(&queue.first().template) {
+                let until = self.lasting.hold_back(queue.first().template.function, round.now);
+                due = due.into_iter().chain(until).min();
+            }
+        }
         if round.tasks_left == 0 { Some(round.now) } else { due }
     }
 
@@ -166,6 +173,7 @@ impl Scheduler {
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread
+            && !self.avoids_spot(template)
             && template.chosen_node().is_none()
             && template.affinity.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
@@ -283,6 +291,9 @@ impl Scheduler {
         if let Some(home) = self.home_of(template, task.constraints()) {
             return (!home.is_suspect).then_some(home.node);
         }
+        if let Some(home) = template.home.filter(|home| self.draining.get(home) == Some(&true)) {
+            return Some(home);
+        }
         if let ControlFlow::Break(choice) = self.choose_by_affinity(task) {
             return choice;
         }
@@ -318,8 +329,34 @@ impl Scheduler {
         let would_wait =
             || best.and_then(|it| self.fleet.runner(it)).is_none_or(|it| !it.has_cpu_for(request));
         let best = self.fleet.for_trial(template, request).filter(|_| would_wait()).or(best);
+        if self.avoids_spot(template)
+            && let ControlFlow::Break(choice) = self.choose_lasting(template, request, best)
+        {
+            return choice;
+        }
         // A task that is to be isolated has probably just brought down the other nodes, which may be restarting.
         best.filter(|node| !(constraints.prefers_idle_node && constraints.ancestors.contains(node)))
+    }
+
+    /// It queues on a node that lasts only if it could not start on the `other` either, since it would be recalled.
+    fn choose_lasting(
+        &self,
+        template: &Template,
+        request: Request,
+        other: Option<NodeId>,
+    ) -> ControlFlow<Option<NodeId>> {
+        let with_room = || self.fleet.lasting_for(request).filter(|it| it.has_room(request));
+        let may_queue = other.and_then(|it| self.fleet.runner(it)).is_none_or(|it| !it.has_cpu_for(request));
+        let choice = with_room()
+            .find(|it| it.has_cpu_for(request))
+            .or_else(|| with_room().next().filter(|_| may_queue));
+        let waits =
+            || self.lasting.is_patient(template.function) && self.fleet.lasting_for(request).next().is_some();
+        if choice.is_some() || waits() {
+            ControlFlow::Break(choice.map(|it| it.node))
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 
     fn request<'a>(&'a self, template: &'a Template, claim: &'a ClaimId) -> Request<'a> {

@@ -66,6 +66,8 @@ pub(super) struct Inbox {
     pub inheritance: Option<(Rank, Time)>,
     /// It is set until the actor has its named resources back, which may be later than that.
     pub lends_until: Option<Time>,
+    /// Its host is draining, and it is to start again elsewhere.
+    pub is_moving: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -152,6 +154,7 @@ impl Inbox {
             turns,
             inheritance: None,
             lends_until: None,
+            is_moving: false,
         }
     }
 
@@ -424,7 +427,9 @@ impl Inbox {
     }
 
     fn may_assign(&self) -> bool {
-        self.assigned.len() < self.concurrency + SENT_AHEAD && self.lends_until.is_none()
+        // One of several calls that run at once may be waiting for a later one.
+        let is_open = !self.is_moving || (self.concurrency > 1 && !self.assigned.is_empty());
+        is_open && self.assigned.len() < self.concurrency + SENT_AHEAD && self.lends_until.is_none()
     }
 
     fn has_room_for(&self, bytes: u64, services: &Services) -> bool {

@@ -205,6 +205,23 @@ impl Runner {
         Some(process)
     }
 
+    pub fn move_actor(&mut self, life: SlotId) {
+        self.actors.inboxes.entry(life).and_modify(|inbox| inbox.is_moving = true);
+    }
+
+    /// Whether the process is an actor that has been told to exit so that it can move.
+    pub fn is_moving(&self, process: ProcessId) -> bool {
+        self.inbox_of(process).is_some_and(|inbox| inbox.is_moving) && !self.dies_as_actor(process)
+    }
+
+    /// Has the moving actors exit that have no call under way.
+    pub fn retire_moving_actors(&mut self, cx: &mut Context) {
+        let due = self.actors.inboxes.iter().filter(|(_, it)| it.is_moving && it.count_assigned() == 0);
+        let mut due: Vec<_> = due.map(|(&life, _)| life).collect();
+        due.sort_unstable();
+        due.into_iter().for_each(|life| _ = self.retire_actor(life, cx));
+    }
+
     pub fn on_call(&mut self, call: MethodCall, services: &mut Services) {
         let life = SlotId::from(call.life);
         let is_wanted = self.slots.get(life).is_some_and(|slot| slot.halt <= Some(Halt::Superseded));
@@ -310,7 +327,7 @@ impl Runner {
         }
         let call = *self.inbox_of(process).and_then(|it| it.assigned(turn)).expect("the request was vetted");
         let producer = self.producer_in(process, Generator::Call(turn)).expect("the request was vetted");
-        producer.send(process, (call.id, call.task, call.job), (item, Reach::Names), services);
+        producer.send(process, (call.id, call.task, call.job), (item, Reach::Names, None), services);
     }
 
     /// The caller counts a retry first, or a lost message would let the call run too often.

@@ -130,7 +130,11 @@ impl Oracle {
             return false;
         };
         let ends = [ActorEnd::Killed, ActorEnd::Unreferenced, ActorEnd::OwnerLost, ActorEnd::CreatorStopped];
-        life.last_run().is_some_and(|run| run.ended.is_some())
+        let is_moving = self.history.life(worker).is_retiring
+            && self.history.drained.contains_key(&worker.node)
+            && life.task.max_retries != Some(0);
+        is_moving
+            || life.last_run().is_some_and(|run| run.ended.is_some())
             || ends.iter().any(|why| self.may_have_died(life, why, env))
     }
 

@@ -32,7 +32,20 @@ impl Oracle {
         ensure!(call.actor() == Some(actor), CallsInOrder, result, "it has reached {actor:?}");
         let life = self.call_of(actor).expect("it runs").clone();
         let servers = self.servers_of(&life).count() as u32;
-        let may_serve = life.task.max_retries.is_none_or(|most| servers <= most + 1);
+        // Each earlier process has needed a restart to be left, and has used it unless its node was draining.
+        let had_notice = |run: &Run| {
+            self.history
+                .drained
+                .get(&run.worker.node)
+                .is_some_and(|&at| run.ended.is_none_or(|end| at <= end))
+        };
+        let needed = self
+            .servers_of(&life)
+            .take(servers.saturating_sub(2) as usize)
+            .filter(|run| !had_notice(run))
+            .count() as u32
+            + u32::from(servers > 1);
+        let may_serve = life.task.max_retries.is_none_or(|most| needed <= most);
         ensure!(may_serve, CallsInOrder, result, "{actor:?} has served in {servers} processes");
         if let Some(last) = call.last_run() {
             let has_retry = call.task.max_retries.is_none_or(|most| call.runs.get() <= most);
