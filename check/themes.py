@@ -2,12 +2,15 @@
 
 import contextlib
 import os
+import random
 import resource
 import secrets
 import shutil
 import subprocess
+import threading
 import time
 import tomllib
+from collections.abc import Iterator
 from time import sleep
 from types import SimpleNamespace
 
@@ -296,11 +299,75 @@ def commands(s: Stage) -> None:
             sleep(3)
 
 
-# With their lanes in more_load.py, or in feature_load.py.
+@contextlib.contextmanager
+def shooting(s: Stage, types: list[str], gap: float) -> Iterator[None]:
+    """Meanwhile kills, about every `gap` seconds, the worker that last recorded one of these events."""
+    is_over, chance = threading.Event(), random.Random(s.random.random())
+
+    def shoot() -> None:
+        while not is_over.wait(chance.uniform(0.5, 1.5) * gap):
+            s.kill_worker(chance.choice(types), chance.choice(DRIVERS))
+
+    cue("heavy", False)
+    shooter = s.pool.submit(shoot)
+    try:
+        yield
+    finally:
+        is_over.set()
+    shooter.result()
+
+
+def actors_nodes(s: Stage) -> None:
+    """Actors and their callers are killed, and nodes fail in every way."""
+    with shooting(s, ["attempt", "attempt", "tallied"], 4):
+        s.rage([*SILENCES, *DEATHS, "link", "stall", "term"], NODES, [0.5, 2, 5, 10, 28], 4, 2, 80)
+
+
+def actors_headless(s: Stage) -> None:
+    """The same with no head, while drivers stall too."""
+    s.begin(s.random.choice(["cut", "kill", "pause"]), ["head"], 75)
+    with shooting(s, ["attempt", "attempt", "tallied"], 6):
+        s.rage([*SILENCES, *SILENCES, *DEATHS, "link"], NODES + DRIVERS, [2, 5, 10, 14], 4, 3, 80)
+
+
+def actors_drivers(s: Stage) -> None:
+    """Drivers and the head fall silent or die, and then the cluster splits in two."""
+    with shooting(s, ["attempt"], 8):
+        s.rage([*SILENCES, *SILENCES, "kill"], [*DRIVERS, "head"], [2, 5, 10, 14], 5, 2, 55)
+        s.finish(5)
+        s.fault("cut", s.random.sample([*s.hosts], 4), 12)
+
+
+def handing_nodes(s: Stage) -> None:
+    """The workers that have handed handles over are killed, and nodes fail in every way."""
+    with shooting(s, ["planning"], 2):
+        s.rage([*SILENCES, *DEATHS, *DEATHS, "link", "term"], NODES, [0.5, 2, 5, 10], 4, 2, 80)
+
+
+def handing_headless(s: Stage) -> None:
+    """The same with no head, while drivers stall too."""
+    s.begin(s.random.choice(["cut", "kill", "pause"]), ["head"], 60)
+    with shooting(s, ["planning"], 4):
+        s.rage([*SILENCES, *DEATHS], NODES, [2, 5, 10], 6, 3, 40)
+        s.rage(SILENCES, DRIVERS, [2, 5, 10, 14], 6, 3, 40)
+
+
+def spot_waves(s: Stage) -> None:
+    """Every node has `--spot`. One after another is given notice, and then half go at once in silence."""
+    s.rage(["term"], NODES, [1, 3], 3, 3, 50)
+    for _ in range(2):
+        s.finish(8)
+        s.fault("power", s.random.sample(NODES, 3), 8, "empty")
+
+
+# With their lanes in more_load.py, feature_load.py or call_load.py.
 MORE_THEMES = {programs: "programs", stalled_programs: "programs", sizes: "sizes"}
 MORE_THEMES |= dict.fromkeys([disks, owners_disks, heads_disk], "spilling")
 FEATURE_THEMES = [feature_nodes, feature_leases, feature_drivers, feature_mix, commands]
 MORE_THEMES |= dict.fromkeys(FEATURE_THEMES, "features")
+CALL_THEMES = dict.fromkeys([actors_nodes, actors_headless, actors_drivers], "actors")
+CALL_THEMES |= {handing_nodes: "handing", handing_headless: "handing", spot_waves: "spot"}
+MORE_THEMES |= CALL_THEMES
 STANDBY_THEMES = [takeovers, etcd_outages]
 PLAIN_THEMES = [nodes, head, stalls, absences, owners, sick, partitions, flapping, majority, singles, drains]
 THEMES = {theme.__name__: theme for theme in [*PLAIN_THEMES, everything, *MORE_THEMES, *STANDBY_THEMES]}
