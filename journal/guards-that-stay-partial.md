@@ -24,6 +24,9 @@ A command, and code that makes system calls without the C library, are still ung
 A worker maps each data file that has been opened, verifies it once more, and never touches the mapping. The kernel takes a page out of the mapping when it drops it, and nothing puts it back. So one read of
 `/proc/self/pagemap` after each task shows whether any was dropped. This does not see a bad page that is read and dropped again within one task, or anything where the page map cannot be read.
 
+That read was first made after every task. With a 90 MB file, an empty task then took 1,030 µs of its worker's CPU, against 90 µs with an empty file, in single runs on a busy machine. So above 1 MiB it is now made only
+if the worker itself has read from a disk, or has rested for twenty times as long as the last one took. A page that another process has read anew is so noticed late, and the row stays for that.
+
 ## Native code lists data that was not sent (callers-8)
 
 | Option | Outcome |

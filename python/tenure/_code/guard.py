@@ -3,7 +3,7 @@
 **A task starts with the files that the driver sent, and its outcome counts only if they stayed so**, apart
 from those in the working directory that the job's own tasks have written (`writes`). The kernel says when to
 look (`FolderWatch`). Source and bytecode are also verified each time that they are read, and
-any other file whenever a task may have read it from the disk.
+any other file once it has been read from the disk again.
 
 The files are always in a real folder, on the node's disk or else in its memory. A worker that can have
 neither gives up its task, whatever the task has made of the error.

@@ -10,10 +10,13 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::Instant;
 use std::{io, mem, ptr};
 
 const PAGE_MAP: &str = "/proc/self/pagemap";
 const LEAST_ROOM_BYTES: usize = 1 << 20;
+/// Reading the page map of 90 MB takes as long as 25 empty tasks, so it may take only a twentieth of the time.
+const REST_FOR_EACH_CHECK: u32 = 20;
 /// A process may have 65,530 mappings, and its tasks need some.
 const MOST_FILES: usize = 30_000;
 
@@ -27,6 +30,8 @@ pub struct ResidentFiles {
     /// Those of the files that are mapped, or that have been since the last loss.
     names: BTreeSet<OsString>,
     has_moved: bool,
+    /// Until then a large page map is read again only if this process has read more blocks from a disk than these.
+    rest: Option<(Instant, libc::c_long)>,
 }
 
 impl ResidentFiles {
@@ -63,10 +68,16 @@ impl ResidentFiles {
         mem::take(&mut self.names)
     }
 
-    fn is_whole(&self) -> io::Result<bool> {
+    fn is_whole(&mut self) -> io::Result<bool> {
+        let (began, blocks) = (Instant::now(), blocks_read());
+        if self.used_bytes > LEAST_ROOM_BYTES && self.rest.is_some_and(|it| began < it.0 && blocks == it.1) {
+            return Ok(true);
+        }
         let mut entries = vec![0; self.used_bytes / page_bytes() * 8];
         File::open(PAGE_MAP)?.read_exact_at(&mut entries, (self.start / page_bytes() * 8) as u64)?;
-        Ok(entries.as_chunks().0.iter().all(|it| u64::from_ne_bytes(*it) >> 63 == 1))
+        let is_whole = entries.as_chunks().0.iter().all(|it| u64::from_ne_bytes(*it) >> 63 == 1);
+        self.rest = Some((began + began.elapsed() * REST_FOR_EACH_CHECK, blocks));
+        Ok(is_whole)
     }
 
     fn reserve(&mut self, bytes: usize) -> io::Result<()> {
@@ -86,6 +97,15 @@ fn map(address: usize, bytes: usize, access: i32, flags: i32, file: i32) -> io::
     match unsafe { libc::mmap(ptr::without_provenance_mut(address), bytes, access, flags, file, 0) } {
         libc::MAP_FAILED => Err(io::Error::last_os_error()),
         start => Ok(start.addr()),
+    }
+}
+
+fn blocks_read() -> libc::c_long {
+    // SAFETY: zeros are a valid `rusage`, which outlives the call.
+    unsafe {
+        let mut usage: libc::rusage = mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
+        usage.ru_inblock
     }
 }
 
