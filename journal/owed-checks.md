@@ -50,8 +50,8 @@ The machine's load was near 100 throughout. The model checks ran on 68729a50, an
 
 | Planted bugs | Outcome |
 |---|---|
-| 17 of the 18 that had never run, and the two that were changed | Their cases found them. "An ordinary attempt that has lost to a confined one is always killed" has no case, and its seeds were not reached. |
-| The model's | It found the six that it had time for, of ten. Two of those are among the three that 1,000 seeds had missed. So the depth-first search has now been seen to fail. |
+| The 18 that had never run, and the two that were changed | All were found: one by seed 2, and the others by their cases. |
+| The model's ten | It found nine, so the depth-first search has now been seen to fail. Two are among the three that 1,000 seeds had missed. **It missed** "An attempt that died with its node gets no slack", and that was not traced. |
 | "A worker in doubt is given work" | The worker declined that work, which hid the bug. Its case now requires that none declines, and finds it. |
 | "A node counts silence while it is behind" | Its case has four late nodes, and probably passed because the driver took the fleet for overloaded. A new case with one finds it. |
 | "A follower counts though its leader's output was not accepted" | **Still missed** by the cases of followers. From reading, most paths to that line have given the follower up already. |

@@ -155,9 +155,15 @@ impl Oracle {
         })
     }
 
-    /// Whether this run was the last to begin before the task's result was read.
+    /// Whether this run was the last to begin before the task's result was read, and what was read was made on its node.
     fn has_counted(&self, call: &Call, number: usize) -> bool {
+        let node = run_of((call, number)).worker.node;
+        let is_from_elsewhere = |output| {
+            let entry = &self.results[&output];
+            entry.handed_out.is_some_and(|digest| !entry.makers.contains(&(node, digest)))
+        };
         call.runs_when_read.get() == Some(number as u32 + 1)
+            && (call.task.stream.is_some() || !call.outputs().any(is_from_elsewhere))
     }
 
     /// Whether the task may be waiting for a lease to end, or for its ancestors' to be renewed.
