@@ -109,7 +109,7 @@ So does any function that cannot run twice, such as one that calls `os.mkdir`. b
 
 Two rules have since narrowed that. The first name is computed again, since [its task's file has gone](the-files-of-saved-tasks.md). And a repeated call that raises gets the saved value,
 if its first call changed only files and those are as it left them. Making that check before the call would also stop a function from doubling a dataset (nights-54), but changes rule 1.
-It is in `patches/nights-54-skip-a-function-whose-files-are-there.patch`.
+It is in `patches/nights-54-skip-a-function-whose-files-are-there.patch`, which has not been run. It helps only the last function to have written a shared file.
 
 ## Tests that changed
 
