@@ -48,3 +48,12 @@ Seed 3 then found an append that outlasted its task in 2 of 700 calls, since a s
 Eight more steps were tried once, in about 1,000 calls. They use a cached function, a memo with mutable entries, a default, a class's list, and a global that is a part of another. They found three more wrong answers.
 A child missed its parent's change to a cached result, and now raises. An actor's argument missed the actor's change to a part of another global. Both have tests of their own.
 The third is names-51, which is open, so those steps are not in the oracle yet. **A new kind of step has found more than new seeds have.**
+
+## The long runs
+
+| Commit | Seed | Outcome |
+|---|---|---|
+| ce5fba4c | 3 | It was stopped after 11 of its 18 cases, since the case of per-worker objects in the script had wrong answers. |
+| 3aa02e2d | 3 | Of 20,004 calls, 19,332 were right and 672 raised. None differed silently, and no case was left out. |
+
+`FORK_ORACLE_SEED` chooses the seed. The second run took 24 minutes on four shared cores.
