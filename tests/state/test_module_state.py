@@ -520,7 +520,7 @@ NOT_REPEATED = {
     "whose flag is a setting": send("case.OPTIONS"),
 }
 REMEDIES = {
-    **{f"test_a_task_finds_in_a_module_what_the_driver_does[{it}]": FOUND[it] for it in MODULES},
+    **{f"test_a_task_finds_in_a_module_what_the_driver_does[{it}]": FOUND[it] for it in FOUND},
     **{f"test_a_task_does_not_repeat_a_set_up_whose_effect_it_has[{it}]": NOT_REPEATED[it] for it in SET_UPS},
     "test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same": setup(
         "case.fill(case.QUOTES)", "case.QUOTES"
