@@ -31,3 +31,21 @@ The same holds for a task's children that it has not returned: they are its work
 A handle that a task gives to an actor or another task, and does not return, is lost to that borrower as the scenario `owner_worker_killed` demands of its "blocked task".
 
 The test is `a_handle_that_a_task_has_returned_outlives_the_tasks_worker`.
+
+## What was measured
+
+`churn.py` ran its `handles` and `nested` jobs on 20 nodes with `--spot`, on a busy machine, and one node was lost in each job of 17 s. Each case ran once. All 39 books were right in all eight.
+
+| Time against the ideal | No loss | Silent | Killed | 5 s of notice |
+|---|---|---|---|---|
+| `handles` | 1.14 | 1.21 | 1.14 | 1.16 |
+| `nested` | 1.18 | 1.21 | 1.14 | 1.27 |
+
+The simulator's first seeds found four bugs: a late answer for an original that had been given up, an output that waited for a twin which had been dropped, a task with several outputs that got two twins,
+and an audit that freed one output's copy while another's was still being listed.
+
+## What is left
+
+- **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that is lost first. The same goes for the end of a generator. The actor's host would have to answer the caller instead.
+- **The caller waits out the originals' leases** (twins-52), even when the lender's node lives and could say when those attempts have ended.
+- **A twin and its original are rebuilt apart** (twins-53). Each owner sees only its own attempts.

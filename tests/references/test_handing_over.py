@@ -3,6 +3,7 @@
 import os
 import pickle
 import signal
+import time
 from dataclasses import dataclass
 
 import pytest
@@ -229,3 +230,36 @@ def test_originals_and_twins_are_reclaimed(cluster, trace):
     finish(*(handle for pair in handles for handle in pair))
     del handles
     cluster.wait_until_empty()
+
+
+def test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over(local, trace):
+    @tenure.remote(num_cpus=0)
+    class Clerk:
+        def answer(self):
+            trace.stop_at("gate")
+            return 1
+
+    clerk = Clerk.remote()
+    pid, call = get(handing_over(lambda: (os.getpid(), clerk.answer.remote())).remote())
+    trace.wait_for("gate")
+    kill(pid)
+    trace.open("gate")
+    assert get(call) == 1
+
+
+def test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death(local, tmp_path):
+    write = tenure.remote(lambda: time.sleep(2) or (tmp_path / "output").write_text("x"))
+    pid, child = get(handing_over(lambda: (os.getpid(), write.remote())).remote())
+    os.kill(pid, signal.SIGKILL)
+    assert tenure.wait([child], timeout=10)[0], "the child waits"
+
+
+OPEN_CASES = {
+    "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "twins-51",
+    "test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death": "twins-52",
+}
+
+EXPECTED_ERRORS = {
+    "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "has died or left",
+    "test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death": "the child waits",
+}
