@@ -8,11 +8,15 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [fences-at-the-actor](fences-at-the-actor.md), [shared-names](shared-names.md) | An actor orders a task's attempts, and the head keeps shared names. |
 | [stalled-waits](stalled-waits.md), [unanswered-loads](unanswered-loads.md), [no-hedges](no-hedges.md) | What `wait` and `pickle.loads` do beside a silent owner, and why hedges went. |
 | [limits-of-the-core](limits-of-the-core.md), [failing-seeds](failing-seeds.md) | The core's proofs, and the simulator's seeds that fail. |
+| [needed-copies](needed-copies.md), [actors-in-the-simulator](actors-in-the-simulator.md) | No needed copy gives way, and the main simulator checks actors. |
+| [handing-over](handing-over.md), [spot-nodes](spot-nodes.md) | Handles that outlive their maker, and machines that may be taken away. |
 | [the-fork-oracle](the-fork-oracle.md) | Random calls are compared with real forks of their caller. |
 | [undoing-a-tasks-changes](undoing-a-tasks-changes.md), [memos](memos.md) | A task's changes are undone in place, and caches last. |
+| [what-caches-and-guards-use](what-caches-and-guards-use.md), [what-a-pools-call-leaves](what-a-pools-call-leaves.md), [parts-that-values-hold](parts-that-values-hold.md) | When a cache lasts, what a pool's calls share, and values that hold parts of globals. |
 | [one-namespace-for-the-script](one-namespace-for-the-script.md) | All the script's code in a task shares one copy of its globals. |
 | [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md), [ordinary-programs-tried](ordinary-programs-tried.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
 | [calling-functions-again](calling-functions-again.md) | A checkpoint's function is skipped only if it changed nothing. |
+| [the-files-of-saved-tasks](the-files-of-saved-tasks.md) | A saved value is used only while its tasks' files are still there. |
 | [nights-tried](nights-tried.md) | A new tester's killed and resumed nights, against unbroken runs. |
 | [a-worker-ends-as-python-does](a-worker-ends-as-python-does.md), [drafts-are-only-a-place-to-write](drafts-are-only-a-place-to-write.md), [history-outlives-its-head](history-outlives-its-head.md) | Exit handlers, threads, drafts and unsaved records. |
 | [side-effects-of-lost-attempts](side-effects-of-lost-attempts.md), [guards-that-stay-partial](guards-that-stay-partial.md) | The proofs about files, and the guards that were not rebuilt. |
