@@ -38,3 +38,10 @@ A removed key, a deque, a small array and a function's attribute can now be take
 `ties.py` and `definitions.py` stay. Without them, any builder that changes something, such as a class that counts its instances, would cost a build or a worker at each switch between objects (desk-3).
 
 desk-2's rest was tried again. In an actor, a builder changes the actor's own global. If only builders mention that variable, a second one raises by rule 9, and is right with `local`.
+
+## Saved values
+
+Both of these come from reading, after the work above had landed.
+
+- A saved value is a plain pickle, which knows only the parts that it shares with the script's globals, and no views. So names-1 and draws-1 remain for a value that a relaunch has loaded (names-52).
+- The task that saves a value loads it like any other reader, and so is refused if the value's part of a module has changed (names-53). `patches/names-53-saving-tasks-keep-copies.patch` lets that task keep the copy, and has a test for each row. **It has never been run.**
