@@ -52,6 +52,9 @@ In these the oracle was wrong about what had happened. No exemption was added, b
 | 51011049 with `--small-drivers` | A pending task whose handle had been dropped held its input, while it waited for a lost node to come back with a copy. The check at rest took it for no reference. |
 | 51002027 with `--small-drivers` | The node that had room for a copy had joined 0.35 s before. |
 
+A second reader found two of these too broad. The one for 51011049 accepts any node that has lately stopped, whether or not it had the input.
+[A patch](patches/oracle-awaits-a-node-that-had-it.patch) narrows it, and has not been compiled or run. The one for 43000366 asks a core which copies it has, so a core that wrongly frees a task's input also hides that the task starves.
+
 The two corrections that [the review](review-of-the-core.md) found too broad are narrower. `awaits_relisting` now ends 1 s after the returned driver could reach the owner. `has_outlasted_rivals` needs every other run of the task to have ended, by the oracle's own record.
 
 42015683, 42016060, 43000557, 43000759 and 80651 pass, and were not traced to the end, so their timing may be all that has changed.
