@@ -24,7 +24,7 @@ Only the chosen ones were built.
 | A file that several names write | Each name must find it as that name left it | Rejected. Tasks that keep a status file would all run again. |
 | | It must exist, have what was appended, and not have been rewritten by this launch | Chosen. A script that reads such a file between two names still gets the last one's contents. |
 | How to compare | A checksum of all of it | Rejected. Each output would be read twice more. |
-| | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed. |
+| | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed, unless it has also grown and has the same bytes at its old end. A second reader found that (resume-51), and the patch for it has not been run. |
 | A database | Read its header to recognise it | Rejected. Closing a file ends its process's locks on it, which would let two writers corrupt it. |
 | | Python's audit event for `sqlite3.connect` | Chosen. It need only exist and not have shrunk, so a table that the script drops is not seen. |
 | Inputs | Compare every file that a task reads | Rejected. A run is not a cache, and a feed that others write would cost the night. |
@@ -36,3 +36,5 @@ The same reports say whether a name's tasks have replaced a file, run a command 
 
 A task under a checkpoint that writes a file waits for one answer of the driver's, which needs that process's interpreter lock.
 A submitted script whose tasks write into its own folder has those names computed again in each launch, since each launch has a fresh folder.
+
+A function that prints to a report is called again, unless its own thread has sent a request. So one whose native library sends on a thread of its own, as a Kafka client does, repeats that request.
