@@ -29,10 +29,23 @@ An actor's kill, a call that never runs because its actor has died, and the wait
 
 A worker's call to a dead actor must now end with that actor's lease when there is no head.
 
+## Failing seeds
+
+The first 800 seeds from 52,000,000 were used to build the checks. Each of their failures that was examined was a mistake in a new check, and they were not all run again. No seed has yet shown a bug in the product.
+Of the next 1,200, from 52,001,000, three fail (calls-51). With `--dormant`, 120 seeds from 52,100,000 pass.
+
+| Seeds | What is known |
+|---|---|
+| 52001673, 52001740 | The first has 17,340 kills and never ends. The likely cause is the workload: a method with unlimited retries may kill its own actor, which restarts without limit. That is from reading, since the replay was too long. |
+| 52001908 | A read began while its task had state, and went on waiting after that task had ended. The oracle looks at the task that is running now. |
+
+[A patch](patches/calls-51-actors-seeds.patch) changes the simulator for both. It has not been compiled.
+
 ## What is weak
 
-- Actors need no resources there, so their loans are tested only on real processes. So are their generators, and calls that retry exceptions.
+- Actors need no resources there, so their placement and loans are tested only on real processes. The old simulator had some that took CPU. So are their generators, and calls that retry exceptions.
 - A driver may withdraw an unsent call at any time once its actor has been down for 6 s, even if that was long before.
 - At the end, a call that never ran is excused if its actor has restarted, been killed or died after any fault.
+- A task with state may wait an hour for a driver that died in silence, so promise 4 is not checked for its read until then.
 - The last check counts from the last fault anywhere, and not from the one that caused the error.
 - A call whose input cannot be read from its host's disk raises, as the real worker does. It could be handed back instead.
