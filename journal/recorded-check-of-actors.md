@@ -43,7 +43,7 @@ In 142 checks the worker that had handed the handles over was dead before the re
   With seeds 53001 and 53002 the new tasks did not yet record that they held a CPU, so those counts are too high.
 - **A drain ran out of time (D8), in `handing_nodes` 53004.** A parent on that node was waiting for children that ran again and again, since their workers were being killed. One read in that run took 56 s. Its value was right.
 - **Two drains waited for a live actor, and ended with status 1.** The manual said so, and the judge knew that excuse only for a sleeping task. It was given the actor's after those runs.
-- **A dead name goes on saying that its loss is not confirmed.** A driver loaded a pickled handle while its owner was silent, and the owner had already dropped the result. 23 s after the owner's return, a read still raised the provisional `OwnerLostError`, where `ObjectFreedError` is the truth.
+- **A dead name goes on saying that its loss is not confirmed (record-51).** A driver loaded a pickled handle while its owner was silent, and the owner had already dropped the result. 23 s after the owner's return, a read still raised the provisional `OwnerLostError`, where `ObjectFreedError` is the truth.
   [The guarantees](../docs/guarantees.md#what-cannot-be-fixed) describe this, `tests/references/test_handles.py` demands it, and the error's remedy works. The judge still refuses it.
   The cause is that `load_again_if_unanswered` keeps the old handle when the new load is refused.
 
@@ -65,5 +65,8 @@ A process keeps its id as the leader of its threads, no test passes a thread's i
 The function does not compare start times. So a later child of the same pytest process can still pass for a dead one, as it could before.
 
 ## Not tried
+
+**The check was not repeated on a later commit**, since the machine was needed for the full tests. So it says nothing of b6e7c994, with which a drain moves actors and a generator's items are handed over.
+[A patch](patches/check-of-moved-actors.patch) adds both, as the theme `actors_drains`, the rule A15 and one more move. It also withdraws the judge's excuse for a drain that waits for an actor with a restart left. It has never been run or formatted.
 
 The check has no threaded actors, no actors that lend resources, no standby heads under these loads, and no driver that is declared dead while tasks call its actors. Only one run had that for a driver's own calls.
