@@ -145,6 +145,7 @@ fn member() -> Member {
         store_bytes: 9,
         platform: Default::default(),
         site: Default::default(),
+        is_spot: true,
     };
     Member { peer: peer(), profile: Some(Arc::new(profile)), verdict: Some(Verdict::Silent) }
 }
@@ -183,14 +184,21 @@ fn segments(batch: &[u8]) -> Vec<u8> {
 }
 
 fn messages() -> Vec<Message> {
-    let location =
-        Location { job: JobId::of_driver(NODE), copy: COPY, size: 9, sources: vec![NODE; 3].into(), hops: 1 };
+    let location = Location {
+        job: JobId::of_driver(NODE),
+        copy: COPY,
+        size: 9,
+        sources: vec![NODE; 3].into(),
+        hops: 1,
+        renames: [(RESULT, COPY.result)].into_iter().collect(),
+    };
     let output = Output {
         body: Body::Inline(blob()),
         digest: Digest(1),
         opaque_type: None,
         doubt: None,
         inner: vec![RESULT],
+        lender: Some(RESULT.owner),
     };
     let outcome = Outcome::Returned {
         outputs: vec![output; 2].into(),
@@ -217,7 +225,11 @@ fn messages() -> Vec<Message> {
             task: TASK,
             template: template().id,
             args: blob(),
-            inputs: vec![Input::Inline(blob()), Input::Stored(location), Input::Followed(0)],
+            inputs: vec![
+                Input::Inline(blob(), Default::default()),
+                Input::Stored(location),
+                Input::Followed(0),
+            ],
             follows: Some(AttemptId(0)),
             rank: Rank::default(),
         }),
@@ -320,6 +332,7 @@ fn calls() -> Vec<Vec<u8>> {
             mentions,
             rest: Rest::Inline(blob()),
             lineage: Some(7),
+            checkpoint: 1,
         }),
     ]
 }
