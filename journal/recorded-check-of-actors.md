@@ -47,6 +47,17 @@ In 142 checks the worker that had handed the handles over was dead before the re
   [The guarantees](../docs/guarantees.md#what-cannot-be-fixed) describe this, `tests/references/test_handles.py` demands it, and the error's remedy works. The judge still refuses it.
   The cause is that `load_again_if_unanswered` keeps the old handle when the new load is refused.
 
+## A second reading of two changes to the judge
+
+Both were made after runs had failed. They were read, and not run, by the author of hand-over and of the moving of actors, who had not written them.
+
+- **A drain may wait for an actor (D8).** This was right at fe79a14f, where the manual said so. It is narrow: the actor must have lived on that node, and been held, for all 30 s, and a forged record shows that a dead one is no excuse.
+  **Since b6e7c994 it is too loose.** An actor with a restart left must now move, and the counters here have any number. So the judge would excuse a move that never happened, in the older `feature_` themes too. The patch below withdraws that, and should be applied before the next run.
+- **A task that says that it is working keeps its node from looking idle (D4, D5).** This is right, since such a task holds a CPU, and the older themes have no such record. It is a little less strict than it could be: each record counts for 1.5 s, however short the work.
+  A node must then be idle for up to 6.5 s, and not 5, before it is blamed. Recording the true length would close that gap.
+
+Neither changes how a value, a loss or the order of calls is judged.
+
 ## Ordinary programs with hand-over
 
 37 programs each ran twice on one node, once with the returning worker killed as soon as its value was read. They returned handles in sets, keys, closures, dataclasses and arrays of objects.
