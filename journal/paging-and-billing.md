@@ -60,3 +60,16 @@ All of it ran on a busy machine, with the three commits together on 2ca90ed1. Th
 - The drain of a node that runs a submitted script was not tried under the rules.
 - The meter adds a few additions to each task's path. Its cost was not timed, and nor was a scrape of a large cluster.
 - Nobody who did not write this has set it up from the documents, or checked it under faults.
+
+## A second reading
+
+A second reader read the meter, the bill, the HTTP server, the monitoring port and the rules, and ran nothing. The metrics' counters, the etcd probe and the tests were not read.
+The design is sound, and the token is checked before any work is done. It should land only after the runs listed above, and with these mended or listed.
+
+- **A job can be billed twice, though the manual says that it cannot.** A record that was saved as running, and not again for 10 minutes, is billed as lost at its last save, unless this head knows that it runs.
+  If it belongs to another cluster with the same history, and ends later, it is billed whole again in a later period.
+- **A bill can be too low with no error**, after a node's death or a change of head. The manual says so, but by this project's rules that is a wrong answer, and needs a row.
+- **Callers with no token can end a scrape.** The port has 32 places, and a new connection ends the oldest, even one that has shown the token. Enough of them during each scrape would page for `TenureNoLeader`.
+- Each bill reads the whole history, whatever its period.
+
+The gap between the head's check of its folder and its write is in the product, and is paging-51. The next check then takes the new folder for one that has been mounted, so no error follows.
