@@ -75,7 +75,8 @@ def test_small_result_does_not_cost_a_search_of_the_workers_heap(site, parent):
     driver = site.start("""
         import book
         price = tenure.remote(book.price)
-        tenure.get(price.remote(0))
+        for n in range(20):  # The first dozen checks read the whole cache, and then its pages are watched.
+            tenure.get(price.remote(n))
         began = time.monotonic()
         tenure.get([price.remote(n) for n in range(200)])
         report(time.monotonic() - began)
