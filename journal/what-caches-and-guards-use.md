@@ -78,6 +78,8 @@ One author wants other numbers in each task. Another seeds every task alike on p
 
 ### The second reading
 
+All five rows stay open bugs, since a fork or b2aa64cc did better. No reader has checked ledger-42's case of a setting that is put back.
+
 | Proof | Verdict |
 |---|---|
 | draws-2, and the seeds from a counter | They hold. |
@@ -90,6 +92,23 @@ One author wants other numbers in each task. Another seeds every task alike on p
 So a caller that asked the ledger would send a stale pickle with no error. Both already rest on the same native `Parts` and `Signs`. By reading, about 130 lines of `watch.py` could go if the graph got a second mode, and `checksums.py` would stay for the pools.
 
 **The code grew.** Only the check of a function's labels, the reset of a child's globals, the second reader of bytecode and two copies of a walk were deleted.
+
+## What 25,189 lines would take
+
+The nine packages had 31,745 lines, and this work added 857. So about 7,400 would have to go. Each count is that of whole files, and none of these deletions was tried.
+
+| Mechanism | Files | Lines | What is given up |
+|---|---|---:|---|
+| Undoing in place | `leftovers`, `regions`, `restoring`, `guards`, `subclasses` | 1,334 | Each task that changes anything costs a worker. Perhaps 300 of these lines must stay to find the change. |
+| Caches that last, and memos | `cached_entries`, `lasting_memos`, `memos`, `memo_shapes`, `memo_calls`, `uses`, `data_flow` | 1,622 | Each cache needs `local`, so ordinary programs raise or cost a worker for each task. |
+| Random numbers | `draws` | 886 | A seeded generator silently gives every task the same numbers. |
+| Libraries' settings | `options`, `quantlib`, `library_values`, `library_variables` | 984 | A task silently lacks QuantLib's date or `decimal`'s precision. |
+| Repeating the caller's imports safely | both `imports`, `import_values`, `file_guard`, `native_writes`, `databases`, `registrations` | 1,418 | A plugin's registry raises, or a repeated import empties a file. |
+| Parts of globals that values hold | `shared_parts`, `module_parts`, `keys` | 707 | A value's part of a global is a copy, with no error. |
+| Libraries' objects in digests | `libraries`, `sql`, `probes` | 536 | Their inner caches raise false errors. |
+| Total | | 7,487 | |
+
+So the goal takes about all seven, and each brings back a wrong answer, a false error or a tenfold cost. The only saving found that costs none of those is the 130 lines of `watch.py`.
 
 ## What it costs
 
