@@ -75,7 +75,8 @@ class Region:
 
     def __del__(self) -> None:
         """Whoever has its signs must not keep its objects alive."""
-        self._signs.spend()
+        if hasattr(self, "_signs"):  # A cancellation may have cut `__init__` short.
+            self._signs.spend()
 
     def release(self) -> None:
         self.ledger = None
