@@ -91,11 +91,11 @@ All five rows stay open bugs, since a fork or b2aa64cc did better. No reader has
 **`Watch`, `Checksums` and `Version` remain beside the ledger.** They ask whether a *pickle* has changed, and the ledger asks whether a *digest* has. A digest leaves out cached properties, `local` attributes and libraries' caches, all of which a pickle has.
 So a caller that asked the ledger would send a stale pickle with no error. Both already rest on the same native `Parts` and `Signs`. By reading, about 130 lines of `watch.py` could go if the graph got a second mode, and `checksums.py` would stay for the pools.
 
-**The code grew.** Only the check of a function's labels, the reset of a child's globals, the second reader of bytecode and two copies of a walk were deleted.
+**The code grew.** The check of a function's labels was deleted and had to come back, since a `local` count silently restarted without it. Only the reset of a child's globals, the second reader of bytecode and two copies of a walk were deleted.
 
 ## What 25,189 lines would take
 
-The nine packages had 31,745 lines, and this work added 857. So about 7,400 would have to go. Each count is that of whole files, and none of these deletions was tried.
+The nine packages had 31,745 lines, and this work added about 900. So about 7,400 would have to go. Each count is that of whole files, and none of these deletions was tried.
 
 | Mechanism | Files | Lines | What is given up |
 |---|---|---:|---|

@@ -25,8 +25,9 @@ def functions_in(code):
 found = {}
 for path in sys.argv[1:]:
     for code in functions_in(compile(open(path, "rb").read(), path, "exec")):
+        changes = bytecode.globals_assigned_by(code), bytecode.globals_changed_by(code)
         found[f"{path}:{code.co_firstlineno}:{code.co_name}"] = [
-            sorted(bytecode.globals_assigned_by(code)),
+            [sorted(it) for it in changes],
             sorted(set(bytecode.imports_in(code))),
             sorted({it for each in bytecode.with_inner(code) for it in bytecode.strings_after({"_"}, each)}),
         ]

@@ -1301,6 +1301,19 @@ PROGRAMS = {
             replace(0), replace(value)
             see(get(child.remote()))
     """,
+    "a new text or annotation of a helper does not restart a worker's count": """
+        CALLS = [0]
+        tenure.local("__main__.CALLS")
+        def note(): pass
+        def count():
+            note()
+            CALLS[0] += 1
+            return CALLS[0]
+        task = remote(count)
+        for number in range(3):
+            note.__doc__, note.__annotations__ = f"text {number}", {"return": number}
+            see(get(task.remote()))
+    """,
     "the methods of an earlier put have the script's variables as they are at the call": """
         RATE, CURVE, FEE = 0, {"shift": 0}, put(0)
         def shift(): return CURVE["shift"]
@@ -2283,6 +2296,9 @@ HISTORY = send("pricing.HISTORY")
 NEEDED = {
     "a result's maker and its reader change one global": edit(
         "price(), made", "price(), get(made)", "__main__.MARKET"
+    ),
+    "a new text or annotation of a helper does not restart a worker's count": edit(
+        "note.__doc__, note.__annotations__ =", "_ =", "__main__.note"
     ),
     "a function keeps its process id, its lock or a setting in an attribute": edit(
         "pid(), lock(), rate(5)", "rate(5)", "__main__.pid.kept"

@@ -12,6 +12,9 @@ from collections.abc import Container, Iterator
 from types import CodeType
 from typing import Any, NamedTuple
 
+_MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
+_WRITES_TO_A_PART = ("DELETE_ATTR", "DELETE_SUBSCR", "STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")
+
 
 def with_inner(code: CodeType) -> Iterator[CodeType]:
     """The code, and that of every function, class and generator expression inside it."""
@@ -36,6 +39,16 @@ def strings_in(code: CodeType) -> frozenset[str]:
 def globals_assigned_by(code: CodeType) -> frozenset[str]:
     steps = (step for it in with_inner(code) for step in dis.get_instructions(it))
     return frozenset(it.argval for it in steps if it.opname in ("DELETE_GLOBAL", "STORE_GLOBAL"))
+
+
+@functools.lru_cache(maxsize=4096)
+def globals_changed_by(code: CodeType) -> frozenset[str]:
+    """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
+    steps = [step for it in with_inner(code) for step in dis.get_instructions(it)]
+    # All the instructions of `a.b[...].c()` begin at the same place in the source.
+    writes = {_start_of(it) for it in steps if it.opname in _WRITES_TO_A_PART or it.argval in _MUTATORS}
+    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in writes)
+    return globals_assigned_by(code).union(holders)
 
 
 @functools.lru_cache(maxsize=4096)
