@@ -79,8 +79,8 @@ LIMITS = {
         "seen = len({call_afresh(model.run) for _ in range(2)})",
         2,
     ),
-    "an import's native code empties a file that nothing names": Limit(
-        "import ctypes, os\nctypes.CDLL(None).truncate(os.environb[b'REPORT'], 0)",
+    "an import's command empties a file that nothing names": Limit(
+        "import os\nos.system('truncate -s 0 \"$REPORT\"')",
         """
         import os, pathlib
         report_file = pathlib.Path(os.environ["REPORT"])
