@@ -332,7 +332,8 @@ def test_puts_with_no_room_do_not_each_leave_a_process(cluster, has_thread):
             tenure.put(bytes(32 * MIB))
         return os.getpid()
 
-    workers = set(get([work.remote() for _ in range(60)]))
+    # Each task needs a new worker, and how fast those start is not the subject.
+    workers = set(map(get, [work.remote() for _ in range(60)]))
     allow_time_for(lambda: sum(map(is_running, workers)) <= 2, seconds=15)
     assert sum(map(is_running, workers)) <= 2
 
