@@ -14,16 +14,15 @@ Two more faults came to light. `wait(fetch_local=False)` returned a stalled task
 
 The simulator's `oracle/waits.rs` now checks that no task starts after a `wait` has returned it.
 
-## A silent owner's own handle
+## What is left
 
-This was seeds-3. A handle whose own owner was silent was still returned as failed, though its task could run once that owner was back.
-The first attempt treated it as unready whatever had become of the owner, and the acceptance test `wait_then_read` requires a dead owner's handle to be returned.
-But in each of its scenarios the owner is certainly dead: it is a worker with a verdict, or a driver whose process is plainly gone. So the rule is now that of code with state, `may_pass`.
+This is seeds-3. A handle whose own owner is silent is still returned as failed, though its task may run once that owner is back.
+Treating it as unready was tried first, and undone, because the acceptance test `wait_then_read` requires it to be returned. `wait_returns_no_task_of_a_silent_owner` is expected to panic.
 
-That owner has already been silent for as long as a `get` allows, so the `wait` raises after 250 ms and not 8 s, or as its timeout ends.
-Polls were spared at first, since `acceptance/chaos_client.py` catches nothing there. But a loop of them then never ended, against promise 4, and that client polls only its own handles.
+A second attempt made `wait` raise `OwnerLostError` only if the owner may return (a37bc36a and 8388056a). All 34 frozen scenarios passed, since their owners are certainly dead, and it mended S40 too.
+But `its_borrowers_are_told` applies the same frozen check to a driver whose machine loses power, which looks like one that is paused. That test failed. Polls raised too, which they must not. So it was undone.
 
-A loop of short waits still never hears that a *task* has stalled (seeds-51).
+A loop of short waits never hears that a *task* has stalled (seeds-51).
 
 ## Tests that changed
 

@@ -1,4 +1,4 @@
-# S40: the oracle finds no cause for a loss that a task met in a `wait` (mended)
+# S40: the oracle finds no cause for a loss that a task met in a `wait` (open)
 
 No value was wrong.
 

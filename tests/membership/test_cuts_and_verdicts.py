@@ -503,10 +503,8 @@ def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
 def leaves_a_waiter(handles):
     def wait():
         wait_until(flag("begun").exists, 60, "the next task")
-        try:
-            tenure.wait(handles)
-        except tenure.exceptions.OwnerLostError:
-            flag("told").touch()
+        tenure.wait(handles)
+        flag("told").touch()
 
     threading.Thread(target=wait, daemon=True).start()
 
@@ -539,11 +537,9 @@ def task_polls_with_no_head():
                 tell("begun")
                 hear("headless")
                 began = time.monotonic()
-                try:
-                    while not tenure.wait(handles, timeout=0)[0]:
-                        time.sleep(0.5)
-                except tenure.exceptions.OwnerLostError:
-                    tell("seconds", str(time.monotonic() - began))
+                while not tenure.wait(handles, timeout=0)[0]:
+                    time.sleep(0.5)
+                tell("seconds", str(time.monotonic() - began))
                 time.sleep(1000)
 
             polling = tenure.remote(poll).remote([pickle.loads(bytes.fromhex(hear("name")))])
@@ -574,12 +570,9 @@ def driver_polls_with_no_head(has_verdict):
             tell("loaded")
             hear("headless")
             deadline = time.monotonic() + 15
-            try:
-                while not tenure.wait([curve], timeout=0)[0] and time.monotonic() < deadline:
-                    time.sleep(1)
-                tell("outcome", "not told")
-            except tenure.exceptions.OwnerLostError:
-                tell("outcome", "told")
+            while not (ready := tenure.wait([curve], timeout=0)[0]) and time.monotonic() < deadline:
+                time.sleep(1)
+            tell("outcome", "told" if ready else "not told")
         """)  # fmt: skip
         hear("loaded")
         lender.pause()

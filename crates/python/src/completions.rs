@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Cause, Got, ReadMode, Refusal, Reply, Request, RequestId};
+use tenure_core::{ReadMode, Refusal, Reply, Request, RequestId};
 
 use crate::channel::{Channel, SIGNAL_CHECK, StreamId, Topic};
 use crate::handle::ObjectRef;
@@ -108,20 +108,16 @@ impl Completions {
     }
 
     /// The next handle to be ready, or `None` if there is none in time. If only stalled tasks are left it raises the
-    /// error of one, unless this is a poll. It raises for a silent owner at once.
+    /// error of one, unless this is a poll.
     fn take(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<Py<ObjectRef>>> {
         self.channel.check_open()?;
         let timeout = reads::timeout(timeout)?;
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         while let Some(answer) = self.next_answer(py, deadline)? {
-            let is_owner_silent = matches!(&answer, Reply::Got { request, got: Got::Failed(failure) }
-                if failure.cause == Cause::OwnerLost && failure.result == self.pending[request].get().id());
             if let Some(handle) = self.take_handle(py, &answer)? {
                 return Ok(Some(handle));
             }
-            if is_owner_silent
-                || (self.stalled.len() == self.pending.len() && timeout != Some(Duration::ZERO))
-            {
+            if self.stalled.len() == self.pending.len() && timeout != Some(Duration::ZERO) {
                 reads::ready_in(py, &self.misses, answer)?;
             }
         }

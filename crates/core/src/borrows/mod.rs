@@ -152,7 +152,7 @@ impl Borrows {
     pub fn remember(&mut self, result: ResultId, answer: Answer) {
         let is_ready = match &answer {
             Answer::Refused(_) => false,
-            Answer::Failed(failure) => !failure.is_provisional,
+            Answer::Failed(failure) => !failure.holds_up(result),
             Answer::Finished | Answer::Inline(..) | Answer::Stored(_) => true,
         };
         if let Some(loan) = self.loan_mut(result).filter(|_| is_ready) {

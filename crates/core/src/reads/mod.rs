@@ -7,8 +7,8 @@
 //! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
 //! and asks again when it has had time to catch up.
 //!
-//! A result may yet be made if its task has stalled or its owner may return, so a `wait` never counts it as ready.
-//! One that has waited long enough and cannot end without such a result fails as a `get` would.
+//! A result whose task has stalled is still to be made, so a `wait` never counts it as ready. One that has waited
+//! [`PRESUME_LOST_AFTER`] and cannot end without such a result fails as a `get` would.
 //! A read by code with state goes on through any failure that may pass (`runner/actors/state.rs`).
 //!
 //! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
@@ -35,9 +35,6 @@ use crate::{
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
 /// polling a borrowed handle with no timeout could never succeed.
 const ROUND_TRIP: Duration = Duration::from_millis(20);
-
-/// A `wait` for a silent owner's result lasts this long at most. `as_completed` asks again at once, and must not spin.
-const SILENT_OWNER_AWAITED_FOR: Duration = Duration::from_millis(250);
 
 /// This many of a long read's results are hurried at a time.
 const HURRIED: usize = 256;
@@ -86,8 +83,6 @@ struct Read {
     /// The items whose tasks show a failure and have not ended, and when to ask for them again.
     stalled: Vec<u32>,
     ask_for_stalled_at: Time,
-    /// The loss of an owner of one of a `wait`'s results. Even a poll is told of that, unless it has enough without it (promise 4).
-    silent_owner: Option<Arc<Failure>>,
     has_state: bool,
     /// When it first went on through a failure.
     withheld_since: Option<Time>,
@@ -189,7 +184,6 @@ impl Reads {
             postponed_borrowed: Vec::new(),
             stalled: Vec::new(),
             ask_for_stalled_at: now,
-            silent_owner: None,
             has_state,
             withheld_since: None,
             unfetched: VecDeque::new(),
@@ -319,10 +313,7 @@ impl Reads {
         match self.open.get_mut(&id) {
             Some(read) if read.is_opening() => read.is_overdue = true,
             Some(read) if read.not_before > services.cx.now => self.expiring.push_back((read.not_before, id)),
-            Some(read) => match read.silent_owner.take() {
-                Some(loss) => self.end_if_done(id, Some(loss), services),
-                None => services.cx.signal(Signal::ReadEnded(id, ReadEnd::Expired)),
-            },
+            Some(_) => services.cx.signal(Signal::ReadEnded(id, ReadEnd::Expired)),
             None => {}
         }
     }
@@ -378,7 +369,6 @@ impl Reads {
             if read.ask_for_stalled_at <= cx.now {
                 read.ask_for_stalled_at = cx.now + CONFIRM_OWNERS_EVERY;
                 read.unasked.extend(read.stalled.drain(..));
-                read.silent_owner = None;
             }
             self.busy.extend(read.has_steps().then_some(*id));
             read.is_postponing()
@@ -635,6 +625,12 @@ impl Read {
         if self.postpone(item, &answer, &mut services.cx) {
             return Ok(());
         }
+        if let Answer::Failed(failure) = &answer
+            && self.mode != ReadMode::Get
+            && failure.holds_up(result)
+        {
+            return self.wait_through(item, failure, services.cx.now);
+        }
         let (result, progress) = &mut self.items[item.index as usize];
         let outcome = match answer {
             Answer::Finished => Ok(None),
@@ -652,33 +648,15 @@ impl Read {
                 };
             }
         };
-        match outcome {
-            Err(failure) if self.mode != ReadMode::Get => self.wait_through(item, failure, &services.cx),
-            outcome => self.on_ready(item, outcome),
-        }
+        self.on_ready(item, outcome)
     }
 
-    /// If the result may yet be made, has a `wait` ask for it again later, unless it has waited long enough and the other
-    /// items are too few.
-    fn wait_through(&mut self, item: Item, failure: Arc<Failure>, cx: &Context) -> Result<(), Arc<Failure>> {
-        let result = self.items[item.index as usize].0;
-        let is_silent =
-            failure.cause == Cause::OwnerLost && failure.result == result && may_pass(&failure, cx);
-        if !is_silent && !failure.holds_up(result) {
-            return self.on_ready(item, Err(failure));
-        }
+    /// Has a `wait` ask for the item again later, unless it has waited long enough and the other items are too few.
+    fn wait_through(&mut self, item: Item, failure: &Arc<Failure>, now: Time) -> Result<(), Arc<Failure>> {
         self.stalled.push(item.index);
-        // Promise 4 holds however many other results the `wait` has.
-        let is_needed = is_silent || self.items.len() + self.unseen.len() - self.stalled.len() < self.enough;
-        let due = self.opened + if is_silent { SILENT_OWNER_AWAITED_FOR } else { PRESUME_LOST_AFTER };
-        if cx.now >= due {
-            return if is_needed { Err(failure) } else { Ok(()) };
-        }
-        self.ask_for_stalled_at = self.ask_for_stalled_at.min(due);
-        if is_silent {
-            self.silent_owner = Some(failure);
-        }
-        Ok(())
+        let others = self.items.len() + self.unseen.len() - self.stalled.len();
+        let gives_up = others < self.enough && now - self.opened >= PRESUME_LOST_AFTER;
+        if gives_up { Err(failure.clone()) } else { Ok(()) }
     }
 
     fn on_fetched(
@@ -712,7 +690,7 @@ impl Read {
         self.on_ready(item, outcome)
     }
 
-    /// To a `wait`, a result that has failed or lost its owner for good is as ready as any other.
+    /// To a `wait`, a result that has failed or lost its owner is as ready as any other.
     fn on_ready(
         &mut self,
         item: Item,

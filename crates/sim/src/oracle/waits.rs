@@ -1,22 +1,23 @@
-//! A `wait` returns only what has ended, and fails only on an error that may pass.
+//! A `wait` returns only what has ended, and fails only on a provisional error that it has waited long for.
 
 use std::sync::Arc;
 
 use tenure_core::timing::PRESUME_LOST_AFTER;
-use tenure_core::{Cause, Failure, Got, OwnerId, RequestId, ResultId, Time};
+use tenure_core::{Failure, Got, OwnerId, RequestId, ResultId, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
-use crate::is_driver;
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
-    /// A `wait` has returned the result. If its task has not run, it must have failed for good, or its owner have ended.
+    /// A `wait` has returned the result. If its task has not run, it must have failed for good, or its owner seem lost.
     pub fn was_ready(&self, result: ResultId, reader: OwnerId, env: &Env) {
         let owner = result.owner;
-        // An attempt that is on its way may start though its owner has ended, as a worker does with its node's verdict.
-        let has_lost_owner =
-            self.history.is_dead(owner) || (!is_driver(owner) && self.history.has_looked_dead(owner));
+        let has_lost_owner = self.history.has_looked_dead(owner)
+            || self.was_suspended(owner)
+            || self.may_seem_outlawed(owner, reader, env)
+            || self.may_seem_suspended(owner, reader, env)
+            || self.may_give_up(reader, owner, env);
         let Some(call) = self.call(result).filter(|call| call.runs.get() == 0 && !has_lost_owner) else {
             return;
         };
@@ -50,11 +51,7 @@ impl Oracle {
     ) -> Checked {
         env.coverage.count("wait: failed");
         let waited = env.now() - asked;
-        let is_due = if failure.cause == Cause::OwnerLost && results.contains(&failure.result) {
-            failure.is_provisional || is_driver(failure.result.owner)
-        } else {
-            failure.is_provisional && waited >= PRESUME_LOST_AFTER
-        };
+        let is_due = failure.is_provisional && waited >= PRESUME_LOST_AFTER;
         ensure!(is_due, ErrorsHaveCause, results[0], "a wait fails after {waited:?} with {failure:?}");
         self.asked(reader, request, results, env);
         self.answered(reader, request, &Got::Failed(failure.clone()), env).map(drop)

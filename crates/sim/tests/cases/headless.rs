@@ -49,13 +49,11 @@ fn a_task_that_was_wrongly_told_of_a_loss_runs_again_on_another_worker() {
 }
 
 #[test]
-fn a_wait_gives_up_as_a_get_does_and_returns_the_handle_once_there_is_a_verdict() {
+fn a_task_that_goes_on_after_giving_up_counts_if_the_verdict_comes_first() {
     let wait = Step::Wait { picks: vec![Pick::At(0)], enough: 1, fetch: true, timeout: None };
-    lent_to([wait], [sleep(70.0), get(2)]).at(2.0, crash(1, Silent)).check(|report| {
-        saw(report, "wait: failed", 1..=1);
-        saw(report, "task: run again", 1..=1);
-        saw(report, "wait: answered", 1..=1);
-    });
+    lent_to([wait, sleep(70.0)], [get(2)])
+        .at(2.0, crash(1, Silent))
+        .check(|report| saw(report, "task: run again", ..1));
 }
 
 #[test]

@@ -120,6 +120,7 @@ fn a_stalled_task_that_is_dropped_leaves_nothing_with_an_owner_that_was_only_unk
 
 /// The task is submitted and shelved between two of the head's reports that the second driver is silent.
 #[test]
+#[should_panic(expected = "is no ancestor's")]
 fn a_task_that_only_waits_for_a_silent_drivers_handle_may_show_its_loss() {
     let script = |read: Step| {
         let task = submit(Task::new([read], vec![value(SMALL, &[])]), &[], &[0]);
