@@ -1,6 +1,7 @@
 """Restarts, upgrades, drains, shutdowns and preloading, as an operator carries them out."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import importlib.metadata
 import os
@@ -10,6 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 from cluster import program
 
@@ -252,12 +254,14 @@ def test_a_node_in_a_container_drains_when_a_shutdown_signals_it(cluster, trace,
     for process in [] if signalled == "control" else others:
         process.terminate()
     time.sleep(0.05)
-    first.terminate()
+    # With no task left to wait for, the drain may have ended already.
+    with contextlib.suppress(psutil.NoSuchProcess):
+        first.terminate()
     time.sleep(GLANCE_S)
     trace.open("gate")
     assert (get(running), trace.count("gate")) == (7, 2 if signalled == "every_process" else 1)
     # Only a drain hands the value over, so that it is not made again.
-    container.process.wait(PATIENCE_S)
+    assert container.process.wait(PATIENCE_S) == 0
     assert (digest(get(made)), trace.count("make")) == (digest(noise(0)), 1)
 
 
