@@ -52,6 +52,9 @@ With steps of 200 ms it takes 99 s against 63 s. [The table](where-the-time-goes
 | `futures_work_in_a_worker`, and `linear_recursion` | They ran out of time, and are unchanged. On the idle machine, 68729a50 and 884e49f3 took 66 and 67 s for the first, and both failed the second. Their recorded times are 31 and 12 s. |
 | `another_job_is_told_in_time` | Its task never began its work. The test gives that task 2 s to start before the driver dies, which is the likely cause. That is not proved, and the test is unchanged. It passed on both commits on the idle machine. |
 
+**No full run passed, and none was made of the last commit.** The second run, on 00e4ab49, was still going when time ran out. Lint, the Rust tests, 4,000 seeds, the scenarios and the chaos run had passed, and so had over two thirds of the Python cases but one.
+That one was a race in `a_node_in_a_container_drains`: a correct drain had ended before the test's last signal. A longer pause reproduced it. The test now allows that, and on a second reader's advice it also requires the exit status 0. Only that test and the journal have changed since 00e4ab49.
+
 | Check | Result |
 |---|---|
 | [Ordinary programs](ordinary-programs-tried.md), by a new tester | Of 272 programs that were written to break things, 19 differed silently from a fork at first, and 9 in the last run. 58 raised, and 9 ran out of time. |
@@ -109,8 +112,8 @@ Version 4 of saved runs began in 5069989b, and its sample is in 06594d9d. The hi
 ## Next
 
 1. Time this stage against 68729a50 on a quiet machine, and trace the worker's cost.
-2. Apply and run the patches: paging and billing, resume-51, names-53, calls-51, the oracle's, and the check of moved actors.
-3. Give version 4 and the moving of actors a tester, and repeat the recorded check on a quiet machine.
+2. Apply and run the patches: paging and billing (whose reader found that it can bill a job twice), resume-51, names-53, calls-51, the oracle's, and the check of moved actors.
+3. Give version 4 and the moving of actors a tester, and repeat the recorded check on a quiet machine. `patches/testers-programs.patch` has both testers' programs and runners. Their paths were changed, and they have not been run since.
 4. Close the likeliest silent rows: nights-54, nights-55, desk-52, desk-57 and twins-51.
 5. Redesign the owner's path, so that a stretch of a chain is one entry and one message.
 6. Stop workers importing modules for a registry that no task reads (ledger-51). That is the cause in all four slow fault scenarios.
