@@ -7,6 +7,7 @@ mod costs;
 mod driver;
 mod head;
 mod nights;
+mod one_job;
 mod references;
 mod shares;
 mod size;

@@ -334,6 +334,6 @@ fn template_id(function: Function, driver: NodeId) -> TemplateId {
 }
 
 /// An index below `count`, with the lowest far the likeliest.
-fn zipf(count: usize, rng: &mut fastrand::Rng) -> usize {
+pub fn zipf(count: usize, rng: &mut fastrand::Rng) -> usize {
     ((count as f64 + 1.0).powf(rng.f64()) as usize - 1).min(count - 1)
 }

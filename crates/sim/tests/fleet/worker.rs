@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tenure_core::{
-    Argument, Assignment, CARRIED_BYTES, Checksum, Digest, Ending, Extent, NodeId, OwnerId, Payload, Request,
-    RequestId, Sealed, Time,
+    Argument, Assignment, CARRIED_BYTES, Checksum, Digest, Ending, Extent, Got, NodeId, OwnerId, Payload,
+    Request, RequestId, ResultId, Sealed, Time,
 };
 
 /// What a test's tasks do, and what a worker remembers between them.
@@ -22,7 +22,7 @@ pub trait Program {
 pub struct Run {
     /// Given if its wait is to be tallied.
     pub submitted: Option<Time>,
-    /// Made as it starts.
+    /// Made as it starts. After a `Get`, it waits for the values, releases their handles, and only then runs.
     pub requests: Vec<Request>,
     pub length: Duration,
     pub output_bytes: u64,
@@ -41,16 +41,40 @@ pub struct Worker<P> {
     /// The running task's views of its inputs.
     pinned: Vec<Extent>,
     last_written: Option<Extent>,
+    /// What the running task waits to get.
+    reading: Vec<ResultId>,
 }
 
 impl<P: Program> Worker<P> {
     pub fn new(id: OwnerId) -> Self {
-        let (submitter, is_yielding, line, turnstile, making, pinned, last_written) = Default::default();
-        Self { program: P::new(id), submitter, is_yielding, line, turnstile, making, pinned, last_written }
+        let (submitter, is_yielding, line, turnstile, making, pinned, last_written, reading) =
+            Default::default();
+        Self {
+            program: P::new(id),
+            submitter,
+            is_yielding,
+            line,
+            turnstile,
+            making,
+            pinned,
+            last_written,
+            reading,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
         self.making.is_none()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        !self.reading.is_empty()
+    }
+
+    /// Returns the release of what was read, and how long the task now runs.
+    pub fn on_got(&mut self, got: Got) -> (Request, Duration) {
+        let Got::Values(views) = got else { panic!("a read fails: {got:?}") };
+        self.pinned.extend(views.iter().filter_map(|view| view.extent()));
+        (Request::Release(std::mem::take(&mut self.reading)), self.making.expect("it is running").1)
     }
 
     pub fn assign(&mut self, assignment: Assignment) {
@@ -67,6 +91,9 @@ impl<P: Program> Worker<P> {
             Argument::Previous(_) => self.last_written,
         }));
         (self.turnstile, self.making) = (self.turnstile + 1, Some((run.output_bytes, run.length)));
+        if let Some(Request::Get { results, .. }) = run.requests.last() {
+            self.reading.clone_from(results);
+        }
         self.submitter = assignment.task.owner.node;
         Some((self.submitter, run))
     }

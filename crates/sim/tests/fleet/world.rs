@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    Accounts, ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, HeadEffect,
+    Accounts, Answer, ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, HeadEffect,
     HeadEvent, Input, Member, Message, Moment, Node, NodeConfig, NodeId, OwnerId, Peer, ProcessId, Profile,
     Relay, Reply, Request, Resources, RosterUpdate, Time, ToHead, TransferId,
 };
@@ -76,6 +76,9 @@ pub struct World<P> {
     pub workers: FxHashMap<OwnerId, Worker<P>>,
     /// While it is present, this node is polled after every event, and its turns are recorded.
     pub recording: Option<(NodeId, Vec<Turn>)>,
+    /// While it is present, this node is polled at most once in `logged_turn`, and its events and polls are logged.
+    pub log: Option<(NodeId, Vec<Turn>)>,
+    pub logged_turn: Duration,
     head: HeadMachine,
     /// The term of the head that each node is connected to.
     connected_to: Vec<u32>,
@@ -106,6 +109,8 @@ impl<P: Program> World<P> {
             introductions_unanswered: FxHashMap::default(),
             transfers: Transfers::default(),
             recording: None,
+            log: None,
+            logged_turn: Duration::from_micros(1),
             head: HeadMachine::new(),
             connected_to: Vec::new(),
             relayed: BTreeMap::new(),
@@ -295,6 +300,9 @@ impl<P: Program> World<P> {
 
     /// Returns whether this node is the one being recorded.
     fn record(&mut self, node: NodeId, event: Option<&Event>) -> bool {
+        if let Some((_, turns)) = self.log.as_mut().filter(|(logged, _)| *logged == node) {
+            turns.push((self.now, event.cloned()));
+        }
         let turns = self.recording.as_mut().filter(|(recorded, _)| *recorded == node);
         turns.map(|(_, turns)| turns.push((self.now, event.cloned()))).is_some()
     }
@@ -302,7 +310,10 @@ impl<P: Program> World<P> {
     fn poll(&mut self, node: NodeId) {
         let (mut effects, (core, due)) =
             (Vec::new(), self.cores[node.0 as usize].as_mut().expect("it was stirred"));
-        let next = core.poll(self.now, &mut effects).max(self.now);
+        let mut next = core.poll(self.now, &mut effects).max(self.now);
+        if next > self.now && self.log.as_ref().is_some_and(|(logged, _)| *logged == node) {
+            next.micros = next.micros.next_multiple_of(self.logged_turn.as_micros() as u64);
+        }
         if std::mem::replace(due, next) != next || next == self.now {
             self.after(next - self.now, Step::Poll(node));
         }
@@ -437,6 +448,11 @@ impl<P: Program> World<P> {
                 let extent = extent.expect("it never expires").expect("the store is large");
                 self.after(Duration::ZERO, Step::Finish(OwnerId { node, process }, Some(extent)));
             }
+            Effect::Reply(process, Reply::Got { got, .. }) => {
+                let (release, length) = self.worker(node, process).on_got(got);
+                self.request_as(OwnerId { node, process }, [release]);
+                self.after(length, Step::Ran(OwnerId { node, process }));
+            }
             Effect::Reply(process, Reply::Run(assignment)) => {
                 self.tally.late_assignments += u64::from(self.worker(node, process).is_idle());
                 self.worker(node, process).assign(assignment);
@@ -512,6 +528,9 @@ impl<P: Program> World<P> {
 
     fn introduce_sources(&mut self, node: NodeId, messages: &[Message]) {
         for message in messages {
+            if let Message::Located { answer: Answer::Stored(location), .. } = message {
+                location.sources.iter().for_each(|&source| self.introduce(node, source));
+            }
             let Message::Run(attempt) = message else { continue };
             for input in &attempt.inputs {
                 let Input::Stored(location) = input else { continue };
@@ -544,7 +563,9 @@ impl<P: Program> World<P> {
             *self.tally.started.entry(driver).or_default() += 1;
             self.request_as(id, run.requests);
             let length = run.length + self.network.take_cpu_owed(id.node);
-            self.after(length, Step::Ran(id));
+            if !self.worker(id.node, id.process).is_reading() {
+                self.after(length, Step::Ran(id));
+            }
         }
     }
 
@@ -553,6 +574,10 @@ impl<P: Program> World<P> {
     }
 
     fn after(&mut self, delay: Duration, step: Step) {
-        self.agenda.entry(self.now + delay).or_default().push(step);
+        let mut due = self.now + delay;
+        if matches!((&step, &self.log), (Step::Node(node, _), Some((logged, _))) if node == logged) {
+            due.micros = due.micros.next_multiple_of(self.logged_turn.as_micros() as u64);
+        }
+        self.agenda.entry(due).or_default().push(step);
     }
 }

@@ -1,0 +1,322 @@
+//! What each call of the main job costs its owner's core, when that one job has the whole fleet.
+//!
+//! The job is `acceptance/risk.py`: chains, desks and stress. The driver's turns in each phase are logged, and then replayed on a
+//! copy of its core, so the time is that core's alone, with no sockets and no encoding. In the fleet itself the owner takes
+//! no time, so the phases' lengths show what placement loses.
+//!
+//! `cargo test --release -p tenure-sim --test fleet one_job -- --ignored --nocapture` prints the figures. The variables
+//! `NODES`, `CALLS`, `DEPTH`, `STEP_MS`, `TURN_US`, `LARGEST_MIB` and `REPLAYS` change the case. While it is timed, a replay's thread has
+//! the phase's name, for `perf report --comms`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_core::{
+    Call, Caller, Cover, Effect, Event, FunctionId, Job, JobId, Node, NodeId, OwnerId, ProcessId, Request,
+    RequestId, ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, work,
+};
+
+use crate::costs::Costs;
+use crate::nights::zipf;
+use crate::worker::{Program, Run, decode, encode};
+use crate::world::{Turn, World};
+use crate::{BEAT, JOINS_PER_BEAT};
+
+const DRIVER: OwnerId = OwnerId { node: NodeId(0), process: ProcessId::DRIVER };
+const KIB: u64 = 1 << 10;
+const CURVES: u64 = 32;
+const STRESS_CURVES: usize = 16;
+const STRESS_DEPTH: u64 = 40;
+const FAN_IN: usize = 32;
+
+/// The driver submits 200,000 calls a second, and waits while a million are unfinished.
+const CALLS_PER_MS: usize = 200;
+const MOST_PENDING: usize = 1_000_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    nodes: usize,
+    /// About how many the chains have in all.
+    calls: usize,
+    /// The most steps of a chain. With few, the later phases get their full size sooner.
+    depth: u64,
+    step: Duration,
+    /// The owner's loop takes events at most this often, as a busy one does.
+    turn: Duration,
+    largest_mib: u64,
+}
+
+/// One phase of the job, as its owner saw it.
+struct Phase {
+    name: &'static str,
+    /// Its calls, or for the desks the states that they borrow.
+    items: usize,
+    took: Duration,
+    /// Its work, spread over the nodes.
+    limit: Duration,
+    before: Node,
+    turns: Vec<Turn>,
+}
+
+#[test]
+#[ignore = "prints figures"]
+fn what_a_call_costs_its_owner() {
+    let setting = |name, default: &str| std::env::var(name).unwrap_or(default.to_owned());
+    let number = |name, default| setting(name, default).parse::<f64>().expect("a number");
+    for nodes in setting("NODES", "20 2000").split(' ').map(|it| it.parse().expect("a number")) {
+        let case = Case {
+            nodes,
+            calls: number("CALLS", "500000") as usize,
+            depth: number("DEPTH", "50") as u64,
+            step: Duration::from_secs_f64(number("STEP_MS", "2") / 1e3),
+            turn: Duration::from_micros(number("TURN_US", "500") as u64),
+            largest_mib: number("LARGEST_MIB", "200") as u64,
+        };
+        println!("{case:?}");
+        Night::run(case, |phase| {
+            let cpu = (0..number("REPLAYS", "3") as usize).map(|_| phase.time_replay()).min();
+            let each = |count: usize| count as f64 / phase.items as f64;
+            let (mut sent, mut writes) = (0, 0);
+            let visits = work::count_visits(|| {
+                (sent, writes) = replay(&mut phase.before.clone(), phase.turns.clone())
+            });
+            let received = phase.turns.iter().map(|(_, event)| match event {
+                Some(Event::Received { messages, .. }) => messages.len(),
+                _ => 0,
+            });
+            println!(
+                "{:>6}: {:6.2} us, {:5.0} visits, {:.2} polls, {:.2} messages in, {:.2} out in {:.2} writes, for each of {}; \
+                 {:.2?} for a limit of {:.2?}",
+                phase.name,
+                each(cpu.unwrap_or_default().as_micros() as usize),
+                each(visits as usize),
+                each(phase.turns.iter().filter(|(_, event)| event.is_none()).count()),
+                each(received.sum()),
+                each(sent),
+                each(writes),
+                phase.items,
+                phase.took,
+                phase.limit,
+            );
+        });
+    }
+}
+
+impl Phase {
+    fn time_replay(&self) -> Duration {
+        let name_thread = |name| std::fs::write("/proc/thread-self/comm", name).expect("Linux allows it");
+        let (mut core, turns) = (self.before.clone(), self.turns.clone());
+        name_thread(self.name);
+        let began = cpu_time();
+        replay(&mut core, turns);
+        let took = cpu_time() - began;
+        name_thread("fleet");
+        took
+    }
+}
+
+/// Returns how many messages it sent, and in how many batches.
+#[inline(never)]
+fn replay(core: &mut Node, turns: Vec<Turn>) -> (usize, usize) {
+    let (mut effects, mut sent, mut writes) = (Vec::new(), 0, 0);
+    for (now, event) in turns {
+        match event {
+            Some(event) => core.handle(now, event),
+            None => _ = core.poll(now, &mut effects),
+        }
+        for effect in effects.drain(..) {
+            if let Effect::Send { messages, .. } = effect {
+                (sent, writes) = (sent + messages.len(), writes + 1);
+            }
+        }
+    }
+    (sent, writes)
+}
+
+/// This thread's, so that other load on the machine does not count.
+fn cpu_time() -> Duration {
+    std::thread::yield_now(); // The kernel brings the figure up to date only when it schedules.
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").expect("the kernel keeps them");
+    Duration::from_nanos(figures.split(' ').next().and_then(|it| it.parse().ok()).expect("a number"))
+}
+
+/// Its arguments are how long it takes, the size of its output, and the numbers of the results that it borrows.
+struct Steps;
+
+impl Program for Steps {
+    const CALLS_TASKS: bool = false;
+
+    fn new(_: OwnerId) -> Self {
+        Self
+    }
+
+    fn run(&mut self, args: &[u8]) -> Run {
+        let [length_us, output_bytes] = decode(args);
+        let results: Vec<_> = args[16..].chunks(8).map(|it| DRIVER.result(Seq(decode::<1>(it)[0]))).collect();
+        let requests = match results.is_empty() {
+            true => Vec::new(),
+            false => vec![
+                Request::Hold { request: None, results: results.clone(), cover: Cover::Attempt },
+                Request::Get { request: RequestId(u64::MAX >> 1), results },
+            ],
+        };
+        Run { length: Duration::from_micros(length_us), output_bytes, requests, ..Run::default() }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Function {
+    Series,
+    Step,
+    Total,
+    Desk,
+}
+
+struct Night {
+    case: Case,
+    world: World<Steps>,
+    rng: fastrand::Rng,
+    next: Seq,
+    /// The CPU time of the calls of this phase.
+    work: Duration,
+    curves: Vec<ResultId>,
+}
+
+impl Night {
+    fn run(case: Case, mut report: impl FnMut(Phase)) {
+        let mut night = Self::start(case);
+        let (mut stress_curves, mut finals, mut first) = (Vec::new(), Vec::new(), night.next);
+        report(night.phase("chains", |night| {
+            for rank in 1..=CURVES {
+                let bytes = ((case.largest_mib << 20) / rank.pow(3)).max(8 * KIB);
+                let curve = night.call(Function::Series, Vec::new(), Vec::new(), bytes);
+                night.curves.push(curve);
+            }
+            stress_curves.extend((0..STRESS_CURVES).map(|_| night.chain(STRESS_DEPTH, 256 * KIB)));
+            while night.next.0 - first.0 < case.calls as u64 {
+                let (depth, bytes) = (night.rng.u64(1..=case.depth), night.state_bytes());
+                finals.push((night.chain(depth, bytes), bytes));
+            }
+            night.wait(finals.iter().map(|&(last, _)| last).collect());
+            (night.next.0 - std::mem::replace(&mut first, night.next).0) as usize
+        }));
+        report(night.phase("desks", |night| {
+            let groups = finals.chunks(FAN_IN).map(|group| group.iter().map(|&(last, _)| last).collect());
+            let sums = groups.map(|borrowed| night.call(Function::Desk, Vec::new(), borrowed, 8)).collect();
+            night.fold(sums);
+            finals.len()
+        }));
+        report(night.phase("stress", |night| {
+            let stress = |&(last, bytes)| {
+                let inputs = vec![last, stress_curves[zipf(STRESS_CURVES, &mut night.rng)]];
+                night.call(Function::Step, inputs, Vec::new(), bytes)
+            };
+            let stressed = finals.iter().map(stress).collect();
+            night.fold(stressed);
+            finals.len()
+        }));
+        assert_eq!(night.world.tally.verdicts, 0);
+    }
+
+    fn start(case: Case) -> Self {
+        let mut world = World::new();
+        world.network.costs = Costs { link_bytes_per_us: 2000, cpu_bytes_per_us: 2000, ..Costs::NEGLIGIBLE };
+        world.logged_turn = case.turn;
+        for index in 0..=case.nodes {
+            world.start(u64::from(index > 0));
+            if index % JOINS_PER_BEAT == 0 {
+                world.pass(BEAT);
+            }
+        }
+        for function in [Function::Series, Function::Step, Function::Total, Function::Desk] {
+            let (id, job) = (function as u64, Arc::new(Job::new(JobId::of_driver(DRIVER.node))));
+            let template = Template::new(TemplateId(id.into()), FunctionId(id), job, "step");
+            world.request(DRIVER.node, Request::Define(Arc::new(template)));
+        }
+        world.pass(Duration::from_secs(3));
+        let (next, work, curves) = Default::default();
+        Self { case, world, rng: fastrand::Rng::with_seed(1), next, work, curves }
+    }
+
+    /// `act` returns the number of the phase's items.
+    fn phase(&mut self, name: &'static str, act: impl FnOnce(&mut Self) -> usize) -> Phase {
+        let (before, began) = (self.world.core(DRIVER.node).clone(), self.world.now);
+        self.world.log = Some((DRIVER.node, Vec::new()));
+        let items = act(self);
+        let (_, turns) = self.world.log.take().expect("it was just set");
+        let limit = std::mem::take(&mut self.work) / self.case.nodes as u32;
+        Phase { name, items, took: self.world.now - began, limit, before, turns }
+    }
+
+    fn state_bytes(&mut self) -> u64 {
+        let kib = match self.rng.u32(..1000) {
+            0..500 => 1,
+            500..900 => 8,
+            900..950 => 64,
+            950..975 => 256,
+            975..990 => 1024,
+            990..999 => 4096,
+            _ => 16384,
+        };
+        // With its header, even the smallest is stored.
+        (kib * KIB).min(self.case.largest_mib << 20) + 128
+    }
+
+    fn chain(&mut self, depth: u64, bytes: u64) -> ResultId {
+        let mut state = self.call(Function::Series, Vec::new(), Vec::new(), bytes);
+        for _ in 0..depth {
+            let inputs = vec![state, self.curves[zipf(self.curves.len(), &mut self.rng)]];
+            let next = self.call(Function::Step, inputs, Vec::new(), bytes);
+            self.world.request(DRIVER.node, Request::Release(vec![std::mem::replace(&mut state, next)]));
+        }
+        state
+    }
+
+    fn fold(&mut self, mut level: Vec<ResultId>) {
+        while level.len() > 1 {
+            let sums =
+                level.chunks(FAN_IN).map(|group| self.call(Function::Total, group.to_vec(), Vec::new(), 8));
+            let sums = sums.collect();
+            self.world.request(DRIVER.node, Request::Release(std::mem::replace(&mut level, sums)));
+        }
+        self.wait(level);
+    }
+
+    fn call(
+        &mut self,
+        function: Function,
+        inputs: Vec<ResultId>,
+        carried: Vec<ResultId>,
+        bytes: u64,
+    ) -> ResultId {
+        let normal = (0..12).map(|_| self.rng.f64()).sum::<f64>() - 6.0;
+        let length = match function {
+            Function::Step => self.case.step.mul_f64((normal - 0.5).exp()),
+            _ => Duration::from_micros(200),
+        };
+        let seq = self.next;
+        (self.next, self.work) = (seq.nth(1), self.work + length);
+        let mut args = encode([length.as_micros() as u64, bytes]);
+        args.extend(carried.iter().flat_map(|it| encode([it.seq.0])));
+        let (template, site) = (TemplateId((function as u64).into()), SiteId::default());
+        let call =
+            Call { seq: TaskSeq::of_first_output(seq), template, site, args: args.into(), inputs, carried };
+        self.world.request(DRIVER.node, Request::Submit(call, Caller::Other));
+        while self.next.0.is_multiple_of(CALLS_PER_MS as u64) {
+            self.world.pass(Duration::from_millis(1));
+            if self.world.core(DRIVER.node).drivers_pending_tasks() < MOST_PENDING {
+                break;
+            }
+        }
+        DRIVER.result(seq)
+    }
+
+    fn wait(&mut self, results: Vec<ResultId>) {
+        let (request, enough, began) = (RequestId(self.next.0), results.len() as u32, self.world.now);
+        self.world.request(DRIVER.node, Request::Wait { request, results, enough, fetch: false });
+        while !self.world.answered.remove(&DRIVER.node) {
+            assert!(self.world.now - began < Duration::from_secs(3600), "the phase never ends");
+            self.world.pass(BEAT);
+        }
+    }
+}
