@@ -80,10 +80,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("to_head", vec![framed(&hello, &[]), framed(&heartbeat, &[])]),
         ("from_head", vec![framed(&update, &[]), framed(&status, &[])]),
         ("inquiries", vec![framed(&Inquiry::Tables(Question::Dossier(RESULT)), &[])]),
-        (
-            "visit",
-            vec![b"GET /key/api/logs?job=a%20b HTTP/1.1\r\nAuthorization: Bearer key\r\n\r\n".to_vec()],
-        ),
+        ("handle", vec![RESULT.to_string().into_bytes()]),
         ("bulk", vec![framed(&Some(request), &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),

@@ -14,9 +14,9 @@ import pytest
 from cluster import program
 
 import tenure
-from support import privileges
-from support.clusters import free_port, own_loopback
+from support import MIB, privileges
 from support.looking import ask, chromium, fetch, say
+from support.monitoring import Prometheus, samples
 from support.processes import Program, command
 from support.scenes.histories import run_job
 from support.tasks import add, echo, fail, finish, gated, get, make
@@ -107,9 +107,10 @@ def test_it_can_be_served_from_the_viewers_own_machine(cluster, tmp_path):
 
 
 def test_the_overview_follows_a_job_and_a_nodes_death(cluster, page, trace):
-    nodes = cluster.start(3)
+    nodes = cluster.start(3, store_bytes=100 * MIB)
     page.browser.get(tenure.dashboard_url())
     page.wait_for("h2", "3 alive, 0 dead")
+    page.wait_for("span", " of 300 MiB")
     refs = [gated.remote(trace, "gate") for _ in range(50)]
     page.wait_for("tr.line", "0 / 50")
     trace.open("gate")
@@ -135,7 +136,7 @@ def test_only_a_node_that_is_missed_has_a_red_tile(cluster, page):
     page.wait_for("h2", "2 alive, 0 dead")
     crashed.kill()
     page.wait_for("h2", "1 alive, 1 dead")
-    assert "\ntenure_nodes_missing 1\n" in fetch(tenure.dashboard_url() + "metrics")[1]
+    assert samples(fetch(tenure.dashboard_url() + "metrics")[1], "nodes_missing") == [1]
     cluster.add_node(cpus=2)
     page.wait_for("h2", "2 alive, 0 dead")
     assert len(page.evaluate(".cell")) == 2
@@ -180,9 +181,10 @@ def test_a_jobs_owner_share_and_reason_for_waiting_are_shown_everywhere(cluster,
     eventually(lambda: (it := share()).get("waiting") and it["cpus"] == it["cpus_entitled"] == 2, "a wait")
     why = share()["waiting"]
     assert all(text in say(cluster, "jobs") for text in ("ada", "research", "2 / 2", why))
-    labels = 'name="what _if_",user="ada",account="research"'
+    labels = {"name": 'what "if"', "user": "ada", "account": "research"}
     metrics = fetch(tenure.dashboard_url() + "metrics")[1]
-    assert f"{labels}}} 2\n" in metrics and f'{labels},reason="{why}"}} 1\n' in metrics
+    assert samples(metrics, "job_cpus", **labels) == [2]
+    assert samples(metrics, "job_waiting", reason=why, **labels) == [1]
     page.browser.get(tenure.dashboard_url())
     for text in ("ada, for research", f"2 / 2{why}"):
         page.wait_for("tr.job", text)
@@ -240,22 +242,7 @@ def test_prometheus_scrapes_the_metrics(cluster, tmp_path):
     lint = ["promtool", "check", "metrics"]
     subprocess.run(lint, input=fetch(tenure.dashboard_url() + "metrics")[1], text=True, check=True)
 
-    scrape = {
-        "job_name": "tenure",
-        "scrape_interval": "1s",
-        "authorization": {"credentials": ask(cluster, "dashboard")["key"]},
-        "static_configs": [{"targets": [cluster.address]}],
-    }
-    (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [scrape]}))
-    address = f"{own_loopback()}:{free_port()}"
-    flags = [f"--config.file={tmp_path}/prometheus.yml", f"--storage.tsdb.path={tmp_path}/series"]
-    prometheus = Program(["prometheus", *flags, f"--web.listen-address={address}"], tmp_path / "prometheus")
-    prometheus.wait_for_output("Server is ready")
-
-    def query(expression: str) -> list[str]:
-        answer = json.loads(fetch(f"http://{address}/api/v1/query?query={expression}")[1])
-        return [series["value"][1] for series in answer["data"]["result"]]
-
+    query = Prometheus(tmp_path, [cluster.address], token=ask(cluster, "dashboard")["key"]).query
     eventually(lambda: query("sum(tenure_tasks_finished_total)") == ["8"], "a scrape with every task counted")
     assert query("sum(tenure_tasks_failed_total)") == ["1"]
     assert query("sum(tenure_cpus)") == ["4"]

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
 use tenure_core::{ResultId, TaskList};
 use tenure_head::{Endpoints, EtcdOptions};
+use tenure_insight::MonitoringOptions;
 use tenure_link::Heads;
 
 use crate::overnight::Overnight;
@@ -208,6 +209,32 @@ pub(crate) struct Head {
     pub(crate) policy: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) etcd: Etcd,
+    #[command(flatten)]
+    pub(crate) metrics: Metrics,
+}
+
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Monitoring")]
+pub(crate) struct Metrics {
+    /// Serve /healthz, /readyz and /metrics here, also while standing by
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, requires = "metrics_token")]
+    metrics: Option<SocketAddr>,
+    /// A file with the bearer token that /metrics asks for, which is not the cluster's secret
+    #[arg(long, value_name = "FILE", requires = "metrics")]
+    metrics_token: Option<PathBuf>,
+    /// Serve them over HTTPS, with the certificate and its private key in this file (PEM)
+    #[arg(long, value_name = "FILE", requires = "metrics")]
+    metrics_identity: Option<PathBuf>,
+}
+
+impl Metrics {
+    pub(crate) fn options(self) -> Option<MonitoringOptions> {
+        Some(MonitoringOptions {
+            address: self.metrics?,
+            token: self.metrics_token?,
+            identity: self.metrics_identity,
+        })
+    }
 }
 
 #[derive(Debug, Args)]
@@ -332,6 +359,11 @@ fn host(text: &str) -> Result<IpAddr, String> {
     found
         .map(|address| address.ip())
         .ok_or("give an IP address or a name of this machine, with no port".into())
+}
+
+fn host_and_port(text: &str) -> Result<SocketAddr, &'static str> {
+    let found = text.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
+    found.ok_or("give an address of this machine and a port, such as 0.0.0.0:7413")
 }
 
 fn task_list(text: &str) -> Result<TaskList, &'static str> {

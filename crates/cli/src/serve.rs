@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
-use tenure_insight::History;
+use tenure_insight::{History, Monitoring};
 use tenure_link::{BindError, Credentials};
 use tenure_node::{NodeOptions, RunningNode, StartError, Stopped};
 use tracing::{info, warn};
@@ -30,14 +30,18 @@ const FORWARDED_SIGTERM: i32 = SIGUSR1;
 static HAS_HANDLED_SHUTDOWN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
-    let arguments::Head { host, port, dir, policy, history, history_days, etcd } = arguments;
+    let arguments::Head { host, port, dir, policy, history, history_days, etcd, metrics } = arguments;
     let keeping =
         etcd.options().map(Keeping::Etcd).or(dir.clone().map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
     let history =
         history.map(|address| History::open(address, history_days.into(), interpreter, dir)).transpose();
     let history = history.map_err(|error| anyhow!("cannot use --history: {error}"))?;
     let mut signals = prepare(&credentials)?;
-    let server = HeadServer::start(HeadOptions { host, port, keeping, policy, history, credentials })?;
+    let monitoring = metrics.options().map(|it| Monitoring::open(&it, credentials.secret())).transpose()?;
+    let metrics_address = monitoring.as_ref().map(Monitoring::address);
+    let options = HeadOptions { host, port, keeping, policy, history, credentials };
+    let server = HeadServer::start_monitored(options, monitoring)?;
+    metrics_address.inspect(|address| info!(%address, "serving health and metrics"));
     info!(address = %server.address(), "the head is listening");
     // A head is still of use when nobody reads its output.
     let address = server.address();

@@ -18,13 +18,14 @@ mod term;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer};
 pub use policy::{PolicyError, read_policy};
 pub use records::decode_records;
-use tenure_insight::{Cluster, Dashboard, History, Ledger};
+use tenure_insight::{Cluster, Dashboard, History, Ledger, Monitoring, Vitals};
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -32,6 +33,7 @@ use tokio::sync::oneshot;
 use crate::etcd::Support;
 use crate::lobby::Lobby;
 use crate::office::Office;
+use crate::policy::Policies;
 
 /// Members' connections have this many, and so have new callers.
 const NETWORK_THREADS: usize = 2;
@@ -82,6 +84,11 @@ pub struct HeadServer {
 
 impl HeadServer {
     pub fn start(options: HeadOptions) -> Result<Self, StartError> {
+        Self::start_monitored(options, None)
+    }
+
+    /// The same, and it answers probes and Prometheus on that port.
+    pub fn start_monitored(options: HeadOptions, monitoring: Option<Monitoring>) -> Result<Self, StartError> {
         let HeadOptions { host, port, keeping, history, policy, credentials } = options;
         let policies = policy::follow(policy)?;
         let (runtime, callers) = (start_runtime("tenure-head-io")?, start_runtime("tenure-callers")?);
@@ -94,7 +101,16 @@ impl HeadServer {
         let ledger = Arc::new(Ledger::new(history, cluster.clone())?);
         let lobby = Arc::new(Lobby::new(callers.handle().clone(), ledger.clone()));
         let support = Support { fingerprint: credentials.fingerprint(), calls: lobby.calls.clone() };
+        let is_etcd_up = match &keeping {
+            Keeping::Etcd(options) if monitoring.is_some() => Some(etcd::probe(options)?),
+            _ => None,
+        };
         let office = Office::open(keeping, port, address, support)?;
+        if let Some(monitoring) = monitoring {
+            let (_within, lobby, policies) = (callers.enter(), lobby.clone(), policies.clone());
+            let vitals = move || vitals(&lobby, &policies, is_etcd_up.as_deref());
+            monitoring.serve(cluster.clone(), ledger.clone(), vitals)?;
+        }
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
         let dashboard = Dashboard::new(cluster);
         let visits = lobby.clone();
@@ -143,6 +159,16 @@ impl HeadServer {
     pub fn end_waiter(&self) -> impl FnOnce() + Send + use<> {
         let ended = self.ended.clone();
         move || *ended.wait()
+    }
+}
+
+fn vitals(lobby: &Lobby, policies: &Policies, is_etcd_up: Option<&AtomicBool>) -> Vitals {
+    let policy = policies.borrow();
+    Vitals {
+        leads: lobby.leads(),
+        is_etcd_up: is_etcd_up.map(|it| it.load(Ordering::Relaxed)),
+        is_policy_ok: !policy.is_file_bad,
+        accounts: policy.in_force.0.keys().map(ToString::to_string).collect(),
     }
 }
 

@@ -97,7 +97,7 @@ impl Shell {
         let mut in_force = Arc::default();
         let (mut is_listing_stale, mut listed) = (false, Instant::now());
         loop {
-            let latest = policies.borrow().clone();
+            let latest = policies.borrow().in_force.clone();
             if !Arc::ptr_eq(&in_force, &latest) {
                 self.core.set_accounts(latest.clone());
                 in_force = latest;

@@ -29,7 +29,7 @@ export function memory({ job = "" }, signal) {
     const answer = await ask("memory", { job });
     const most = Math.max(1, ...answer.jobs.flatMap((each) => each.lines.map((line) => line.stored_bytes)));
     const [used, capacity, disk] = [answer.in_memory_bytes, answer.capacity_bytes, answer.on_disk_bytes].map(bytes);
-    const totals = faint(`The stores have ${used} in ${capacity} of shared memory, and ${disk} on disk.`);
+    const totals = faint(`The nodes have ${used} in ${capacity} of shared memory, and ${disk} on disk.`);
     page.replaceChildren(totals, ...warnings(answer), ...answer.jobs.map((each) => jobMemory(each, most)));
   });
   return [page];

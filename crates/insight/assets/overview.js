@@ -32,6 +32,9 @@ const samples = [];
 const sampled = new EventTarget();
 let members = [];
 
+// A driver's store has room only for its own job, unless it runs tasks too.
+const sharedStores = () => members.filter((node) => node.alive && (!node.has_driver || node.cpus > 0));
+
 async function sample() {
   const before = new Map(members.map((node) => [node.id, node]));
   members = (await ask("status")).nodes;
@@ -43,7 +46,7 @@ async function sample() {
     at: performance.now() / 1000,
     finished: last ? last.finished + growth("tasks_finished_total") : 0,
     rebuilt: last ? last.rebuilt + growth("tasks_rebuilt_total") : 0,
-    stored: sum(alive, (node) => node.store_bytes),
+    stored: sum(sharedStores(), (node) => node.store_bytes),
   });
   samples.splice(0, samples.length - SAMPLES);
   sampled.dispatchEvent(new Event("sample"));
@@ -76,10 +79,11 @@ function plots() {
     );
     return card(title, figure, plot(points, style));
   };
+  const capacity = sum(sharedStores(), (node) => node.store_capacity_bytes);
   const stored = samples.map(({ at, stored }) => [at, stored]);
   return [
     panel("Throughput", rates("finished"), " tasks a second", { tone: "throughput", format: number }),
-    panel("Memory", stored, ` of ${bytes(total("store_capacity_bytes"))}`, {
+    panel("Memory", stored, ` of ${bytes(capacity)}`, {
       tone: "memory",
       format: bytes,
       isBinary: true,

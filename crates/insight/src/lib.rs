@@ -12,17 +12,20 @@
 //! | `history` | `jobs --past`, from the record that the head keeps |
 //! | `agents` | nothing: it carries the requests of `tenure submit` |
 //! | `kill` | `tenure kill` |
-//! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
+//! | `dashboard`, `monitoring` | browsers, and probes and Prometheus, through `http` |
+//! | `metrics` | `/metrics`, for both of those |
 
 mod agents;
 mod dashboard;
 mod explain;
 mod history;
+mod http;
 mod jobs;
 mod kill;
 mod logs;
 mod memory;
 mod metrics;
+mod monitoring;
 mod newest;
 mod status;
 mod survey;
@@ -30,12 +33,13 @@ mod tasks;
 mod timeline;
 mod words;
 
-pub use dashboard::{Dashboard, Visit};
+pub use dashboard::Dashboard;
 pub use explain::Explanation;
 pub use history::{History, Ledger, Past};
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;
+pub use monitoring::{Monitoring, MonitoringError, MonitoringOptions, Vitals};
 pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
 pub use tasks::{ALL_TASK_LISTS, Previewer, Stack, Tasks, describe_arguments, previewer_in};

@@ -11,16 +11,16 @@ use std::ops::AddAssign;
 use serde::Serialize;
 use tenure_core::{JobId, Question, ResultId, SiteTable, Stock, Volume};
 
-use crate::Survey;
 use crate::survey::{ROWS, Unanswered};
 use crate::words::{self, Origin, bytes, count, table};
+use crate::{NodeStatus, Survey};
 
 /// Text shows this many of a job's lines.
 const LINES_SHOWN: usize = 20;
 
 #[derive(Debug, Serialize)]
 pub struct Memory {
-    /// These three are of all the stores, by their last heartbeats.
+    /// These three are of the nodes' stores and not the drivers', by their last heartbeats.
     capacity_bytes: u64,
     in_memory_bytes: u64,
     on_disk_bytes: u64,
@@ -87,7 +87,7 @@ impl Survey {
         let mut jobs: Vec<_> = jobs.collect();
         jobs.sort_by_key(|job| rank(job.volume));
         let mut nodes = self.status().nodes;
-        nodes.retain(|node| node.alive);
+        nodes.retain(NodeStatus::has_shared_store);
         Memory {
             capacity_bytes: words::total(nodes.iter().map(|node| node.store_capacity_bytes)),
             in_memory_bytes: words::total(nodes.iter().map(|node| node.store_bytes)),
@@ -106,7 +106,7 @@ impl fmt::Display for Memory {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let [capacity, in_memory, on_disk] =
             [self.capacity_bytes, self.in_memory_bytes, self.on_disk_bytes].map(bytes);
-        write!(f, "The stores have {in_memory} in {capacity} of shared memory, and {on_disk} on disk.")?;
+        write!(f, "The nodes have {in_memory} in {capacity} of shared memory, and {on_disk} on disk.")?;
         for Job { id, program, volume, lines } in &self.jobs {
             let (stored, held) = (bytes(volume.stored_bytes), count(volume.held_results, "result"));
             write!(

@@ -1,14 +1,20 @@
-//! The cluster in Prometheus's text format. All of it comes from heartbeats, so a scrape troubles no node.
+//! The cluster in Prometheus's text format. All of it comes from the head, so a scrape troubles no node.
 
-use std::fmt::{self, Display, Formatter};
+use std::fmt;
 
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
 use tenure_core::{JobId, JobStanding, ToLedger};
 
-use crate::history::Record;
-use crate::{Amount, Error, NodeStatus, Status, Survey};
+use crate::history::{AccountCounters, Counters, Record, State};
+use crate::http::Response;
+use crate::{Amount, Error, NodeStatus, Survey, Vitals};
 
 /// Its name, its help, and how to read it. One whose name ends in `_total` is a counter.
 type Metric<Of> = (&'static str, &'static str, fn(&Of) -> f64);
+
+type Labels = Vec<(&'static str, String)>;
 
 const OF_EACH_NODE: [Metric<NodeStatus>; 13] = [
     ("cpus", "CPUs that the node offers.", |node| node.cpus.into()),
@@ -37,67 +43,135 @@ const OF_EACH_JOB: [Metric<JobStanding>; 4] = [
     ("job_priority", "Higher goes first.", |job| job.priority.into()),
 ];
 
-pub(crate) struct Metrics {
-    status: Status,
-    /// Each running job's labels, and its share.
-    jobs: Vec<(String, JobStanding)>,
+const OF_EACH_ACCOUNT: [Metric<AccountCounters>; 1] =
+    [("last_job_failure_timestamp_seconds", "When a job last failed or was lost, or else 0.", |account| {
+        account.last_failure
+    })];
+
+/// One scrape's answer.
+pub(crate) struct Metrics(Registry);
+
+/// One metric's values. They are read afresh for each scrape, so the library's live counters are of no use.
+#[derive(Debug)]
+struct Samples {
+    kind: MetricType,
+    values: Vec<(Labels, f64)>,
 }
 
-impl Survey {
-    pub(crate) fn metrics(&self) -> Result<Metrics, Error> {
-        let records: Vec<(JobId, Record)> = self.ask_ledger(ToLedger::Recent)?;
-        let labelled = |(job, record): (JobId, Record)| {
-            let [name, user, account] = [record.name, record.user, record.account].map(|it| label(&it));
-            // Prometheus has a label of its own called `job`.
-            let labels = format!("job_id=\"{job}\",name=\"{name}\",user=\"{user}\",account=\"{account}\"");
-            Some((labels, self.standing(job)?.clone()))
-        };
-        Ok(Metrics { status: self.status(), jobs: records.into_iter().filter_map(labelled).collect() })
+impl Metrics {
+    pub fn new() -> Self {
+        Self(Registry::with_prefix("tenure"))
     }
-}
 
-impl Display for Metrics {
-    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let nodes = &self.status.nodes;
-        let tally = |alive, has_driver| {
-            nodes.iter().filter(move |it| (it.alive, it.has_driver) == (alive, has_driver))
+    /// The nodes and the running jobs, which only the head that leads knows. After an error nothing has been added.
+    pub fn add_cluster(&mut self, survey: &Survey) -> Result<(), Error> {
+        let records: Vec<(JobId, Record)> = survey.ask_ledger(ToLedger::Recent)?;
+        self.add_nodes(&survey.status().nodes);
+        let labelled = |(job, Record { id, name, user, account, .. }): (JobId, Record)| {
+            // Prometheus has a label of its own called `job`.
+            let labels = vec![("job_id", id), ("name", name), ("user", user), ("account", account)];
+            Some((labels, survey.standing(job)?))
         };
-        introduce(f, "nodes", "Nodes that are alive, and that have lately died. Drivers are not counted.")?;
-        writeln!(f, "tenure_nodes{{state=\"alive\"}} {}", tally(true, false).count())?;
-        writeln!(f, "tenure_nodes{{state=\"dead\"}} {}", tally(false, false).count())?;
-        introduce(
-            f,
+        let jobs: Vec<_> = records.into_iter().filter_map(labelled).collect();
+        self.add_each(&OF_EACH_JOB, &jobs);
+        let waiting =
+            jobs.iter().filter_map(|(labels, job)| Some((with(labels, "reason", job.waiting?), 1.0)));
+        self.add("job_waiting", "1 for each job whose tasks are waiting, with the reason.", waiting);
+        Ok(())
+    }
+
+    /// A head with no etcd, or no history, has no gauge for it.
+    pub fn add_head(&mut self, vitals: &Vitals, is_history_ok: Option<bool>) {
+        for (name, help, is_so) in [
+            ("head_leads", "1 if this head leads.", Some(vitals.leads)),
+            ("etcd_up", "1 if this head can read from a quorum of etcd.", vitals.is_etcd_up),
+            ("policy_ok", "0 while this head cannot use its policy file.", Some(vitals.is_policy_ok)),
+            ("history_ok", "0 while this head cannot write its history.", is_history_ok),
+        ] {
+            self.add(name, help, is_so.map(|is_so| (Labels::new(), f64::from(is_so))));
+        }
+    }
+
+    pub fn add_accounts(&mut self, counters: &Counters) {
+        let accounts = Vec::from_iter(counters.iter().map(|(name, it)| (vec![("account", name.into())], it)));
+        self.add_each(&OF_EACH_ACCOUNT, &accounts);
+        let jobs = accounts.iter().flat_map(|(labels, account)| {
+            [State::Succeeded, State::Failed, State::Killed, State::Lost].map(|state| {
+                let count = account.jobs_ended.get(&state).copied().unwrap_or(0);
+                (with(labels, "outcome", state.word()), count as f64)
+            })
+        });
+        self.add("jobs_ended_total", "Jobs that this head has seen end.", jobs);
+        let tasks = accounts.iter().flat_map(|(labels, AccountCounters { work, .. })| {
+            [("succeeded", work.succeeded), ("failed", work.failed)]
+                .map(|(outcome, count)| (with(labels, "outcome", outcome), count as f64))
+        });
+        self.add("tasks_total", "Tasks that have ended while this head led.", tasks);
+    }
+
+    fn add_nodes(&mut self, nodes: &[NodeStatus]) {
+        let count =
+            |is_counted: fn(&NodeStatus) -> bool| nodes.iter().filter(|it| is_counted(it)).count() as f64;
+        let by_state = [
+            ("alive", count(|it| it.alive && !it.has_driver)),
+            ("dead", count(|it| !it.alive && !it.has_driver)),
+        ];
+        self.add(
+            "nodes",
+            "Nodes that are alive, and that have lately died. Drivers are not counted.",
+            by_state.map(|(state, count)| (vec![("state", state.into())], count)),
+        );
+        self.add(
             "nodes_missing",
             "Those of the dead that neither left by choice nor have been replaced.",
-        )?;
-        writeln!(f, "tenure_nodes_missing {}", nodes.iter().filter(|it| it.missing).count())?;
-        introduce(f, "jobs", "Jobs that are running.")?;
-        writeln!(f, "tenure_jobs {}", tally(true, true).count())?;
-        for (name, help, read) in OF_EACH_NODE {
-            introduce(f, name, help)?;
-            for node in nodes.iter().filter(|node| node.alive) {
-                let (id, kind) = (&node.id, if node.has_driver { "driver" } else { "node" });
-                let host = label(&node.hostname);
-                writeln!(f, "tenure_{name}{{node=\"{id}\",host=\"{host}\",kind=\"{kind}\"}} {}", read(node))?;
-            }
+            [(Labels::new(), count(|it| it.missing))],
+        );
+        self.add("jobs", "Jobs that are running.", [(Labels::new(), count(|it| it.alive && it.has_driver))]);
+        let labelled = nodes.iter().filter(|node| node.alive).map(|node| {
+            let kind = if node.has_driver { "driver" } else { "node" };
+            (vec![("node", node.id.clone()), ("host", node.hostname.clone()), ("kind", kind.into())], node)
+        });
+        self.add_each(&OF_EACH_NODE, &Vec::from_iter(labelled));
+    }
+
+    fn add_each<Of>(&mut self, metrics: &[Metric<Of>], subjects: &[(Labels, &Of)]) {
+        for (name, help, read) in metrics {
+            self.add(name, help, subjects.iter().map(|(labels, subject)| (labels.clone(), read(subject))));
         }
-        for (name, help, read) in OF_EACH_JOB {
-            introduce(f, name, help)?;
-            self.jobs
-                .iter()
-                .try_for_each(|(labels, job)| writeln!(f, "tenure_{name}{{{labels}}} {}", read(job)))?;
-        }
-        introduce(f, "job_waiting", "1 for each job whose tasks are waiting, with the reason.")?;
-        let mut waiting = self.jobs.iter().filter_map(|(labels, job)| Some((labels, job.waiting?)));
-        waiting.try_for_each(|(labels, why)| writeln!(f, "tenure_job_waiting{{{labels},reason=\"{why}\"}} 1"))
+    }
+
+    fn add(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
+        // The library puts back the counter's suffix and the help's full stop.
+        let (name, kind) =
+            name.strip_suffix("_total").map_or((name, MetricType::Gauge), |stem| (stem, MetricType::Counter));
+        self.0.register(name, help.trim_end_matches('.'), Samples { kind, values: Vec::from_iter(values) });
     }
 }
 
-fn label(text: &str) -> String {
-    text.replace(['\\', '"', '\n'], "_")
+fn with(labels: &Labels, name: &'static str, value: impl ToString) -> Labels {
+    labels.iter().cloned().chain([(name, value.to_string())]).collect()
 }
 
-fn introduce(f: &mut Formatter, name: &str, help: &str) -> fmt::Result {
-    let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-    writeln!(f, "# HELP tenure_{name} {help}\n# TYPE tenure_{name} {kind}")
+impl EncodeMetric for Samples {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.values.iter().try_for_each(|(labels, value)| {
+            let mut sample = encoder.encode_family(labels)?;
+            match self.kind {
+                MetricType::Counter => sample.encode_counter::<NoLabelSet, _, f64>(value, None),
+                _ => sample.encode_gauge(value),
+            }
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        self.kind
+    }
+}
+
+impl From<Metrics> for Response {
+    fn from(Metrics(registry): Metrics) -> Self {
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+        Self::ok("text/plain; version=0.0.4", text)
+    }
 }

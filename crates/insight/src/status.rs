@@ -126,6 +126,11 @@ impl NodeStatus {
         self.has_driver && self.verdict == Some(Verdict::Gone)
     }
 
+    /// Whether its store counts towards the cluster's. A driver's has room only for its own job, unless it runs tasks too.
+    pub(crate) fn has_shared_store(&self) -> bool {
+        self.alive && (!self.has_driver || self.cpus.0 > 0)
+    }
+
     /// `None` for a node that has never said what it is.
     fn new(member: &Member, usage: &Usage) -> Option<Self> {
         let profile = member.profile.as_ref()?;
@@ -172,6 +177,9 @@ impl fmt::Display for Status {
         let mut alive: Vec<_> = nodes.iter().filter(|node| node.alive).collect();
         alive.sort_by_key(|node| (node.has_driver, node.address));
         let total = |of: fn(&NodeStatus) -> u64| words::total(alive.iter().map(|node| of(node)));
+        let stores = |of: fn(&NodeStatus) -> u64| {
+            ByteSize(words::total(nodes.iter().filter(|node| node.has_shared_store()).map(of)))
+        };
         if !alive.is_empty() {
             writeln!(f, "{}\n", table(HEADINGS, alive.iter().copied().map(row)))?;
         }
@@ -182,8 +190,8 @@ impl fmt::Display for Status {
             nodes.iter().filter(|node| !node.alive && !node.is_ended_driver()).count(),
             Amount(total(|node| node.cpus_in_use.0)),
             Amount(total(|node| node.cpus.0)),
-            ByteSize(total(|node| node.store_bytes)),
-            ByteSize(total(|node| node.store_capacity_bytes)),
+            stores(|node| node.store_bytes),
+            stores(|node| node.store_capacity_bytes),
         )?;
         let mut sites = BTreeMap::<_, Vec<_>>::new();
         for &node in alive.iter().filter(|node| !node.site.is_empty()) {

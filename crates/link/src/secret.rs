@@ -9,6 +9,7 @@ use std::{env, fs};
 
 use ring::hkdf;
 use ring::rand::{SecureRandom, SystemRandom};
+use subtle::ConstantTimeEq;
 use tenure_store::{Team, Trusted};
 
 const VARIABLE: &str = "TENURE_TOKEN";
@@ -52,6 +53,16 @@ impl Secret {
         }
     }
 
+    /// Another token than the cluster's, from a file that other users can neither read nor replace.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        read_private(path).map(|token| Self::new(&token))
+    }
+
+    /// How long it takes says nothing of how near a guess was.
+    pub fn is(&self, guess: &str) -> bool {
+        self.0.as_bytes().ct_eq(guess.as_bytes()).into()
+    }
+
     /// Whether it is plainly too short or too repetitive. One that passes may still be easy to guess.
     pub fn is_weak(&self) -> bool {
         self.0.chars().count() < FEWEST_CHARS
@@ -75,18 +86,19 @@ impl Secret {
     }
 }
 
+fn read_private(path: &Path) -> io::Result<String> {
+    let file = Trusted::open(path, Team::default())?;
+    if file.status().is_file() && file.status().mode() & READABLE_BY_ALL != 0 {
+        return Err(io::Error::other(
+            "every user can read it, so run `chmod o-r` on it, and change the secret",
+        ));
+    }
+    fs::read_to_string(file.by_descriptor())
+}
+
 /// The file appears whole or not at all, and of several processes that race to make it, one wins.
 fn read_or_make(path: &Path) -> io::Result<String> {
-    let read = || {
-        let file = Trusted::open(path, Team::default())?;
-        if file.status().is_file() && file.status().mode() & READABLE_BY_ALL != 0 {
-            return Err(io::Error::other(
-                "every user can read it, so run `chmod o-r` on it, and change the secret",
-            ));
-        }
-        fs::read_to_string(file.by_descriptor())
-    };
-    match read() {
+    match read_private(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         outcome => return outcome,
     }
@@ -98,7 +110,7 @@ fn read_or_make(path: &Path) -> io::Result<String> {
     draft.as_file().sync_all()?;
     match draft.persist_noclobber(folder.by_descriptor().join(path.file_name().expect("it has a name"))) {
         Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
-        _ => read(),
+        _ => read_private(path),
     }
 }
 

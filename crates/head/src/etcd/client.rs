@@ -91,6 +91,10 @@ impl Client {
         Ok(Self { agent, endpoints: options.endpoints.clone(), current: 0 })
     }
 
+    pub(super) fn members(&self) -> usize {
+        self.endpoints.0.len()
+    }
+
     /// Does all of the operations if all of the conditions hold, and otherwise none, which is `None`.
     pub(super) fn transact(
         &mut self,

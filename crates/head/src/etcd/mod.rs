@@ -5,11 +5,13 @@
 //! | `driving` | the clock and the threads |
 //! | `keys` | the core's transactions in etcd's keys and values |
 //! | `client` | those in HTTP and JSON |
+//! | `probing` | whether etcd answers, for the metrics |
 
 mod client;
 mod driving;
 mod keys;
 mod names;
+mod probing;
 mod support;
 #[cfg(test)]
 mod tests;
@@ -18,6 +20,7 @@ use std::path::PathBuf;
 
 pub use client::{Endpoints, EndpointsError, EtcdError, decode_answer};
 pub(crate) use driving::Contender;
+pub(crate) use probing::probe;
 pub(crate) use support::Support;
 
 #[derive(Debug)]

@@ -26,7 +26,14 @@ pub struct PolicyError {
     why: String,
 }
 
-pub(crate) type Policies = watch::Receiver<Arc<Accounts>>;
+pub(crate) type Policies = watch::Receiver<Policy>;
+
+#[derive(Default)]
+pub(crate) struct Policy {
+    pub in_force: Arc<Accounts>,
+    /// The file has changed since, and cannot be used.
+    pub is_file_bad: bool,
+}
 
 pub fn read_policy(path: &Path) -> Result<Accounts, PolicyError> {
     let accounts = read_text(path).map_err(|error| error.to_string()).and_then(|text| format::parse(&text));
@@ -35,9 +42,9 @@ pub fn read_policy(path: &Path) -> Result<Accounts, PolicyError> {
 
 /// Reads the file now, and then on a thread of its own, since a shared folder may hang. With no file there are no accounts.
 pub(crate) fn follow(path: Option<PathBuf>) -> Result<Policies, crate::StartError> {
-    let Some(path) = path else { return Ok(watch::channel(Arc::default()).1) };
+    let Some(path) = path else { return Ok(watch::channel(Policy::default()).1) };
     let first = read_policy(&path)?;
-    let (sender, policies) = watch::channel(Arc::new(first.clone()));
+    let (sender, policies) = watch::channel(Policy { in_force: Arc::new(first.clone()), is_file_bad: false });
     thread::Builder::new().name("tenure-policy".into()).spawn(move || {
         let (mut settled, mut previous) = (Ok(first.clone()), Ok(first));
         while !sender.is_closed() {
@@ -46,10 +53,16 @@ pub(crate) fn follow(path: Option<PathBuf>) -> Result<Policies, crate::StartErro
             if reading == previous && reading != settled {
                 match &reading {
                     Ok(accounts) => {
-                        sender.send_replace(Arc::new(accounts.clone()));
+                        sender.send_replace(Policy {
+                            in_force: Arc::new(accounts.clone()),
+                            is_file_bad: false,
+                        });
                         info!(accounts = accounts.0.len(), "a new policy is in force");
                     }
-                    Err(error) => error!("{error}; the last good policy stays in force"),
+                    Err(error) => {
+                        sender.send_modify(|policy| policy.is_file_bad = true);
+                        error!("{error}; the last good policy stays in force");
+                    }
                 }
                 settled = reading.clone();
             }

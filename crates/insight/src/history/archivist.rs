@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::archive::{Archive, Found};
 use super::entry::Entry;
-use super::ledger::{Entries, Members};
+use super::ledger::{Entries, Members, lock};
 use super::record::Record;
 use super::spool::Spool;
 use super::storage::Storage;
@@ -29,6 +29,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const LIST_EVERY: Duration = Duration::from_secs(600);
 /// Less than a command waits for the head.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// A round that has taken this long is taken to hang on the storage.
+const LONGEST_ROUND: Duration = Duration::from_secs(60);
 const WAITING_REQUESTS: usize = 64;
 /// Beyond this, the oldest files of a job's log are removed.
 const LOG_BYTES: usize = 64 << 20;
@@ -69,7 +71,11 @@ pub(super) struct Archivist {
     pub address: String,
     requests: SyncSender<Request>,
     spool: Arc<Spool>,
+    succeeded: Succeeded,
 }
+
+/// When the last round ended, or `None` if it failed.
+type Succeeded = Arc<Mutex<Option<Instant>>>;
 
 impl Archivist {
     pub fn start(
@@ -82,6 +88,7 @@ impl Archivist {
             (storage.address().to_owned(), mpsc::sync_channel(WAITING_REQUESTS));
         let (archive, listed) = (Archive::new(storage), Instant::now());
         let spool = Spool::start(spool, entries.clone())?;
+        let succeeded = Arc::new(Mutex::new(Some(listed)));
         let keeper = Keeper {
             archive,
             spool: spool.clone(),
@@ -93,9 +100,14 @@ impl Archivist {
             listed,
             term: None,
             failure: None,
+            succeeded: succeeded.clone(),
         };
         thread::Builder::new().name("tenure-history".into()).spawn(move || keeper.run(&taken))?;
-        Ok(Self { address, requests, spool })
+        Ok(Self { address, requests, spool, succeeded })
+    }
+
+    pub fn is_ok(&self) -> bool {
+        lock(&self.succeeded).is_some_and(|at| at.elapsed() < LONGEST_ROUND)
     }
 
     pub async fn search(&self, job: Option<String>, count: usize) -> Found {
@@ -166,6 +178,7 @@ struct Keeper {
     listed: Instant,
     /// Why the last round failed, if it did.
     failure: Option<String>,
+    succeeded: Succeeded,
 }
 
 #[derive(Default)]
@@ -195,6 +208,7 @@ impl Keeper {
                     _ => {}
                 }
                 next_round = Instant::now() + if failure.is_some() { RETRY_AFTER } else { ROUND_EVERY };
+                *lock(&self.succeeded) = failure.is_none().then(Instant::now);
                 self.failure = failure;
             }
         }

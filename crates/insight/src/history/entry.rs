@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tenure_core::{JobDescription, JobId, JobOutcome, JobReport, Moment, NodeId, OTHER_TASKS, Verdict};
 
+use super::counters::{Counted, Counters};
 use super::record::{Record, State, Totals};
 use crate::words;
 
@@ -17,6 +18,8 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(30);
 pub(super) const SILENCE_PATIENCE: Duration = Duration::from_secs(600);
 /// A job is saved often while it is young or has just ended, and otherwise at the longer of these intervals.
 const SAVE_INTERVALS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+/// Within this time the nodes have told a new head what a running job had done before.
+const REPORTS_SETTLE_IN: Duration = Duration::from_secs(5);
 
 pub(super) struct Entry {
     /// `None` until the driver has reported. Nodes also report jobs that ended before this head started.
@@ -40,6 +43,7 @@ pub(super) struct Entry {
     pub changed: Instant,
     /// When the last record that is in the history was made, and the state in it.
     pub saved: Option<(Instant, State)>,
+    counted: Counted,
 }
 
 impl Entry {
@@ -61,6 +65,7 @@ impl Entry {
             created,
             changed,
             saved,
+            counted: Counted::default(),
         }
     }
 
@@ -156,6 +161,17 @@ impl Entry {
             State::Running | State::Silent | State::Lost => return,
         };
         (self.outcome, self.ended) = (Some((outcome, Instant::now())), Some(until));
+    }
+
+    /// Brings the counters up to date with this job. `term_began` is in seconds since 1970.
+    pub fn count(&mut self, job: JobId, term_began: f64, counters: &mut Counters) {
+        let Some(record) = self.record(job) else { return };
+        if record.started >= term_began {
+            self.counted.work.get_or_insert_default();
+        } else if self.created.elapsed() >= REPORTS_SETTLE_IN {
+            self.counted.work.get_or_insert_with(|| record.totals());
+        }
+        counters.catch_up(&record, &mut self.counted);
     }
 
     /// Keeps only the sums, for a job of which no more reports are expected.

@@ -12,10 +12,11 @@ use tenure_core::{FromHead, FromLedger, JobId, JobOutcome, JobReport, Member, No
 use tokio::sync::mpsc::WeakSender;
 
 use super::archivist::{Archivist, History};
+use super::counters::Counters;
 use super::entry::Entry;
 use super::past::Past;
 use super::record::Record;
-use crate::{Cluster, Log};
+use crate::{Cluster, Log, words};
 
 /// This many ended jobs stay in memory.
 const RECENT_JOBS: usize = 1024;
@@ -33,6 +34,10 @@ pub struct Ledger {
     entries: Entries,
     members: Members,
     tidied: Mutex<Option<Instant>>,
+    /// It is locked after `entries`.
+    counters: Mutex<Counters>,
+    /// When the latest term began, in seconds since 1970.
+    term_began: Mutex<f64>,
     archivist: Option<Archivist>,
 }
 
@@ -96,12 +101,14 @@ impl Ledger {
 
     pub fn begin_term(&self, id: TermId) {
         self.end_term();
+        *lock(&self.term_began) = words::now();
         *lock(&self.members.0) = Some(Term { id, connections: BTreeMap::new() });
     }
 
     /// Running jobs are the next leader's to record. Only those that this head has seen end are still saved.
     pub fn end_term(&self) {
         *lock(&self.members.0) = None;
+        self.count_all();
         self.entries.lock().retain(|_, entry| entry.has_surely_ended());
     }
 
@@ -142,6 +149,32 @@ impl Ledger {
     pub fn flush(&self) {
         self.entries.lock().values_mut().for_each(|entry| entry.is_log_urgent = true);
         self.archivist.iter().for_each(Archivist::flush);
+    }
+
+    /// `None` if there is no history.
+    pub(crate) fn is_history_ok(&self) -> Option<bool> {
+        self.archivist.as_ref().map(Archivist::is_ok)
+    }
+
+    /// These accounts are among them even before their first job, so that Prometheus sees each rise.
+    pub(crate) fn counters(&self, accounts: &[String]) -> Counters {
+        self.count_all();
+        let mut counters = lock(&self.counters);
+        accounts.iter().for_each(|account| _ = counters.of(account));
+        counters.clone()
+    }
+
+    /// The lock is taken for one job at a time, since the members' connections wait for it.
+    fn count_all(&self) {
+        let jobs: Vec<_> = self.entries.lock().keys().copied().collect();
+        for job in jobs {
+            self.entries.lock().entry(job).and_modify(|entry| self.count(job, entry));
+        }
+    }
+
+    fn count(&self, job: JobId, entry: &mut Entry) {
+        let term_began = *lock(&self.term_began);
+        entry.count(job, term_began, &mut lock(&self.counters));
     }
 
     fn on_reports(&self, node: NodeId, reports: Vec<JobReport>, caller: &Connection) {
@@ -243,15 +276,17 @@ impl Ledger {
         }
         ended.sort_unstable();
         for (place, (_, job, is_unsaved)) in ended.into_iter().rev().enumerate() {
-            if place >= if is_unsaved { UNSAVED_JOBS } else { RECENT_JOBS } {
-                entries.remove(&job);
+            if place >= if is_unsaved { UNSAVED_JOBS } else { RECENT_JOBS }
+                && let Some(mut entry) = entries.remove(&job)
+            {
+                self.count(job, &mut entry);
             }
         }
     }
 }
 
 /// A panic while a job was being recorded must not stop the head.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `record` | one job, in the stored format |
 //! | `entry`, `ledger` | the running and recent jobs, in the head's memory |
+//! | `counters` | what each account has done since the head started, for Prometheus |
 //! | `archivist` | the thread that saves them, so that slow storage holds up nothing else |
 //! | `archive`, `storage` | the files under `--history`, and the process that reads and writes them |
 //! | `spool` | the records that the storage has not taken, in a folder of the head's own |
@@ -11,6 +12,7 @@
 
 mod archive;
 mod archivist;
+mod counters;
 mod entry;
 mod ledger;
 mod past;
@@ -19,6 +21,7 @@ mod spool;
 mod storage;
 
 pub use archivist::History;
+pub(crate) use counters::{AccountCounters, Counters};
 pub use ledger::Ledger;
 pub use past::Past;
 pub(crate) use record::{Record, State};

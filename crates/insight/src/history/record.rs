@@ -30,7 +30,7 @@ pub(crate) struct Record {
     pub functions: BTreeMap<String, Totals>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum State {
     Running,
@@ -128,11 +128,15 @@ impl State {
 
 impl Totals {
     pub fn plus(self, other: Self) -> Self {
-        self.combine(other, u64::saturating_add, self.busy_seconds + other.busy_seconds)
+        self.combine(other, u64::saturating_add, |a, b| a + b)
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub, |a, b| a - b)
     }
 
     pub fn at_least(self, other: Self) -> Self {
-        self.combine(other, u64::max, self.busy_seconds.max(other.busy_seconds))
+        self.combine(other, u64::max, f64::max)
     }
 
     pub fn progress(self) -> Progress {
@@ -140,14 +144,14 @@ impl Totals {
         Progress { submitted, succeeded, failed, rebuilt }
     }
 
-    fn combine(self, other: Self, by: fn(u64, u64) -> u64, busy_seconds: f64) -> Self {
+    fn combine(self, other: Self, by: fn(u64, u64) -> u64, seconds_by: fn(f64, f64) -> f64) -> Self {
         Self {
             submitted: by(self.submitted, other.submitted),
             succeeded: by(self.succeeded, other.succeeded),
             failed: by(self.failed, other.failed),
             rebuilt: by(self.rebuilt, other.rebuilt),
             runs: by(self.runs, other.runs),
-            busy_seconds,
+            busy_seconds: seconds_by(self.busy_seconds, other.busy_seconds),
         }
     }
 }

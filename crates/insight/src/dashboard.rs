@@ -4,29 +4,22 @@
 //! no cookie, so no other page can make a browser use it. No request changes anything.
 //! Nothing is encrypted, so only callers on the same machine are answered.
 
-mod http;
-
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::mpsc;
 use std::{io, thread};
 
+use hyper::StatusCode;
 use serde::Serialize;
 use tenure_core::{TaskList, TaskQuery};
 use tenure_link::{Credentials, is_this_machine};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
 
-use self::http::Response;
-pub use self::http::Visit;
+use crate::http::{self, Response, Turns, Visit};
+use crate::metrics::Metrics;
 use crate::{ALL_TASK_LISTS, Cluster, Error};
 
-/// How many answers of each kind exist at once, from when a thread starts to work one out until it is sent.
-const AT_ONCE: usize = 4;
-const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const CALLERS_AT_ONCE: usize = 512;
 const LOG_LINES: u32 = 500;
 const TASKS: u32 = 50;
 const PAST_JOBS: u32 = 50;
@@ -34,7 +27,7 @@ const FROM_AFAR: &str =
     "This would cross the network unencrypted. Run `tenure dashboard --serve` on your own machine.\n";
 
 macro_rules! assets {
-    ($($file:literal: $kind:literal,)*) => { &[$(($file, $kind, include_str!(concat!("../../assets/", $file))),)*] };
+    ($($file:literal: $kind:literal,)*) => { &[$(($file, $kind, include_str!(concat!("../assets/", $file))),)*] };
 }
 
 const ASSETS: &[(&str, &str, &str)] = assets! {
@@ -55,14 +48,13 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
 pub struct Dashboard {
     cluster: Cluster,
     /// For pages that need only the roster, so that a scrape never waits for a timeline.
-    roster_turns: Arc<Semaphore>,
-    survey_turns: Arc<Semaphore>,
+    roster_turns: Turns,
+    survey_turns: Turns,
 }
 
 impl Dashboard {
     pub fn new(cluster: Cluster) -> Self {
-        let turns = || Arc::new(Semaphore::new(AT_ONCE));
-        Self { cluster, roster_turns: turns(), survey_turns: turns() }
+        Self { cluster, roster_turns: Turns::new(), survey_turns: Turns::new() }
     }
 
     /// What to open in a browser, for a dashboard that is served at `host:port`.
@@ -88,16 +80,11 @@ impl Dashboard {
     }
 
     /// Answers one request. The caller bounds how long that may take.
-    pub async fn serve(self, mut socket: TcpStream) {
-        if let Ok(visit) = Visit::read(&mut socket).await {
-            let (response, _turn) =
-                if socket.peer_addr().is_ok_and(|it| is_this_machine(it.ip().to_canonical())) {
-                    self.respond(visit).await
-                } else {
-                    (Response::refusal("403 Forbidden", FROM_AFAR), None)
-                };
-            // Whoever has hung up needs no telling.
-            let _ = response.write(&mut socket).await;
+    pub async fn serve(self, socket: TcpStream) {
+        if socket.peer_addr().is_ok_and(|it| is_this_machine(it.ip().to_canonical())) {
+            http::answer_one(socket, move |visit| self.clone().respond(visit)).await;
+        } else {
+            http::answer_one(socket, |_| async { Response::refusal(StatusCode::FORBIDDEN, FROM_AFAR) }).await;
         }
     }
 
@@ -108,39 +95,24 @@ impl Dashboard {
         listening(listener.local_addr()?);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener)?;
-            loop {
-                match listener.accept().await {
-                    Ok((socket, _)) => drop(tokio::spawn(timeout(VISIT_TIMEOUT, self.clone().serve(socket)))),
-                    // Anybody on the machine can use up its descriptors. They come back as visits end.
-                    Err(_) => sleep(ACCEPT_RETRY).await,
-                }
-            }
+            Ok(http::accept(listener, CALLERS_AT_ONCE, |socket| self.clone().serve(socket)).await)
         })
     }
 
-    async fn respond(self, visit: Visit) -> (Response, Option<OwnedSemaphorePermit>) {
+    async fn respond(self, visit: Visit) -> Response {
         let Some(page) = self.admit(&visit).map(str::to_owned) else {
-            return (
-                Response::refusal("403 Forbidden", "Open the address that `tenure dashboard` prints.\n"),
-                None,
+            return Response::refusal(
+                StatusCode::FORBIDDEN,
+                "Open the address that `tenure dashboard` prints.\n",
             );
         };
         let file = if page.is_empty() { "index.html" } else { &page };
         if let Some((_, kind, text)) = ASSETS.iter().find(|(name, ..)| *name == file) {
-            return (Response::ok(kind, *text), None);
+            return Response::ok(kind, *text);
         }
         let turns =
             if matches!(&*page, "metrics" | "api/status") { self.roster_turns } else { self.survey_turns };
-        let turn = turns.acquire_owned().await.expect("it is never closed");
-        let (done, response) = oneshot::channel();
-        // If there is no thread to be had, `done` is dropped.
-        let _ = thread::Builder::new().name("tenure-dashboard".into()).spawn(move || {
-            let _ =
-                done.send((answer(&self.cluster, &page, &visit).unwrap_or_else(Response::from), Some(turn)));
-        });
-        let failed =
-            |_| (Response::refusal("500 Internal Server Error", "It could not be worked out."), None);
-        response.await.unwrap_or_else(failed)
+        turns.work_out(move || answer(&self.cluster, &page, &visit).unwrap_or_else(Response::from)).await
     }
 
     /// The rest of the path, for a caller that has the key.
@@ -158,7 +130,11 @@ fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Erro
     let named = visit.parameter("job");
     let job = named.map(|job| survey.find_job(job)).transpose();
     Ok(match page {
-        "metrics" => Response::ok("text/plain; version=0.0.4", survey.metrics()?.to_string()),
+        "metrics" => {
+            let mut metrics = Metrics::new();
+            metrics.add_cluster(&survey)?;
+            metrics.into()
+        }
         "api/status" => json(&survey.status()),
         "api/jobs" => json(&survey.jobs()?),
         "api/memory" => json(&survey.memory(job?)),
@@ -175,9 +151,9 @@ fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Erro
         "api/past" => json(&survey.past(named.map(String::from), PAST_JOBS)?),
         "api/explain" => match visit.parameter("handle").unwrap_or_default().parse() {
             Ok(result) => json(&survey.explain(result)),
-            Err(error) => Response::refusal("400 Bad Request", error),
+            Err(error) => Response::refusal(StatusCode::BAD_REQUEST, error),
         },
-        _ => Response::refusal("404 Not Found", "There is no such page."),
+        _ => Response::refusal(StatusCode::NOT_FOUND, "There is no such page."),
     })
 }
 
@@ -188,8 +164,8 @@ fn json(answer: &impl Serialize) -> Response {
 impl From<Error> for Response {
     fn from(error: Error) -> Self {
         match error {
-            Error::NoSuchJob(_) | Error::SeveralJobs(_) => Self::refusal("404 Not Found", error),
-            _ => Self::refusal("503 Service Unavailable", error),
+            Error::NoSuchJob(_) | Error::SeveralJobs(_) => Self::refusal(StatusCode::NOT_FOUND, error),
+            _ => Self::refusal(StatusCode::SERVICE_UNAVAILABLE, error),
         }
     }
 }
