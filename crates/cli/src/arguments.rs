@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
 use tenure_core::{ResultId, TaskList};
 use tenure_head::{Endpoints, EtcdOptions};
-use tenure_insight::MonitoringOptions;
+use tenure_insight::{Grouping, MonitoringOptions, parse_date};
 use tenure_link::Heads;
 
 use crate::overnight::Overnight;
@@ -80,6 +80,23 @@ pub(crate) enum Look {
         /// Only the last so many
         #[arg(long, short = 'n', default_value_t = 50, requires = "past", value_parser = value_parser!(u32).range(..=10_000))]
         count: u32,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Add up the CPU and GPU seconds of the jobs that have ended, from the head's history
+    Usage {
+        /// Only the jobs that ended on this day or later, in UTC: 2027-01-01, or 2027-01-01T06:00:00Z
+        #[arg(long, value_name = "DATE", value_parser = date)]
+        since: Option<f64>,
+        /// Only the jobs that ended before this
+        #[arg(long, value_name = "DATE", value_parser = date)]
+        until: Option<f64>,
+        /// A row for each account, user or name
+        #[arg(long, default_value = "account", value_parser = grouping)]
+        by: Grouping,
+        /// Print CSV
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
         #[command(flatten)]
         asking: Asking,
     },
@@ -368,6 +385,14 @@ fn host_and_port(text: &str) -> Result<SocketAddr, &'static str> {
 
 fn task_list(text: &str) -> Result<TaskList, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "give running, slowest, failed or waiting")
+}
+
+fn grouping(text: &str) -> Result<Grouping, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "give account, user or name")
+}
+
+fn date(text: &str) -> Result<f64, &'static str> {
+    parse_date(text).ok_or("give a day or a time in UTC, such as 2027-01-01 or 2027-01-01T06:00:00Z")
 }
 
 fn cpus(text: &str) -> Result<f64, &'static str> {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 use tenure_core::{JobId, TaskQuery};
 use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey, previewer_in};
@@ -19,6 +19,20 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
         Look::Jobs { asking: Asking { target, json }, past, job, count } => {
             let mut survey = target.cluster(credentials)?.survey()?;
             if past { show(&survey.past(job, count)?, json) } else { show(&survey.jobs()?, json) }
+        }
+        Look::Usage { asking: Asking { target, json }, since, until, by, csv } => {
+            ensure!(
+                since.zip(until).is_none_or(|(since, until)| since < until),
+                "--until must be after --since"
+            );
+            let bill = target.cluster(credentials)?.survey()?.usage(by, since, until)?;
+            if csv {
+                write!(io::stdout(), "{}", bill.csv())?
+            } else {
+                show(&bill, json)?
+            }
+            ensure!(bill.troubles.is_empty(), "these sums may be too low.\n{}", bill.troubles.join("\n"));
+            Ok(())
         }
         Look::Tasks { asking: Asking { target, json }, lists, job, task, count } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;

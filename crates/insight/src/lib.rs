@@ -9,7 +9,7 @@
 //! | `survey` | nothing: it carries the questions |
 //! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
 //! | `status`, `jobs`, `tasks`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
-//! | `history` | `jobs --past`, from the record that the head keeps |
+//! | `history` | `jobs --past` and `usage`, from the record that the head keeps |
 //! | `agents` | nothing: it carries the requests of `tenure submit` |
 //! | `kill` | `tenure kill` |
 //! | `dashboard`, `monitoring` | browsers, and probes and Prometheus, through `http` |
@@ -35,7 +35,7 @@ mod words;
 
 pub use dashboard::Dashboard;
 pub use explain::Explanation;
-pub use history::{History, Ledger, Past};
+pub use history::{Bill, Grouping, History, Ledger, Past};
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;
@@ -44,4 +44,4 @@ pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
 pub use tasks::{ALL_TASK_LISTS, Previewer, Stack, Tasks, describe_arguments, previewer_in};
 pub use timeline::Timeline;
-pub use words::Amount;
+pub use words::{Amount, parse_date};

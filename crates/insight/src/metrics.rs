@@ -43,10 +43,15 @@ const OF_EACH_JOB: [Metric<JobStanding>; 4] = [
     ("job_priority", "Higher goes first.", |job| job.priority.into()),
 ];
 
-const OF_EACH_ACCOUNT: [Metric<AccountCounters>; 1] =
-    [("last_job_failure_timestamp_seconds", "When a job last failed or was lost, or else 0.", |account| {
+const OF_EACH_ACCOUNT: [Metric<AccountCounters>; 3] = [
+    ("cpu_seconds_total", "CPUs times the time for which tasks had them.", |account| {
+        account.work.cpu_seconds.unwrap_or(0.0)
+    }),
+    ("gpu_seconds_total", "GPUs times the same time.", |account| account.work.gpu_seconds.unwrap_or(0.0)),
+    ("last_job_failure_timestamp_seconds", "When a job last failed or was lost, or else 0.", |account| {
         account.last_failure
-    })];
+    }),
+];
 
 /// One scrape's answer.
 pub(crate) struct Metrics(Registry);

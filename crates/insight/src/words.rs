@@ -102,6 +102,12 @@ pub(crate) fn date(seconds: f64) -> String {
         .to_string()
 }
 
+/// Reads a day such as `2027-01-08`, or a time as [`date`] writes it. Both are in UTC.
+pub fn parse_date(text: &str) -> Option<f64> {
+    let time = if text.contains(':') { text.to_owned() } else { format!("{text}T00:00:00Z") };
+    Some(humantime::parse_rfc3339_weak(&time).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs_f64())
+}
+
 /// Users' text, without the control characters that a terminal would act on.
 pub(crate) fn printable(text: &str) -> String {
     text.replace(char::is_control, " ")

@@ -12,6 +12,7 @@ mod spans;
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::time::Duration;
 
 pub(crate) use failures::Failures;
 pub(crate) use history::History;
@@ -35,9 +36,10 @@ pub(crate) struct Diagnostics {
 }
 
 impl Diagnostics {
-    pub fn note_run(&mut self, stint: Stint, attempt: &Attempt, template: &Template) {
+    /// `held` is how long the attempt had its CPUs.
+    pub fn note_run(&mut self, stint: Stint, held: Duration, attempt: &Attempt, template: &Template) {
         self.slowest.note(&stint, attempt, template);
-        self.spans.note(stint, template);
+        self.spans.note(stint, held, template);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The attempts that this node's workers have lately run, and how much they have run of each job's functions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Calendar, Ring};
 use crate::{
@@ -81,7 +82,7 @@ impl Label {
 }
 
 impl Spans {
-    pub fn note(&mut self, stint: Stint, template: &Template) {
+    pub fn note(&mut self, stint: Stint, held: Duration, template: &Template) {
         if self.labels.len() >= LABELS {
             self.labels.clear();
         }
@@ -89,7 +90,8 @@ impl Spans {
             (Label::of(template), self.efforts.entry(template.job.id).or_default().row_of(&template.name))
         });
         let job = self.efforts.get_mut(&label.job).expect("the labels are cleared when a job is dropped");
-        job.by_name[*row].1 += Effort { running: 0, runs: 1, busy_us: stint.took_us() };
+        job.by_name[*row].1 +=
+            Effort { runs: 1, busy_us: stint.took_us(), ..Effort::of_holding(&template.needs, held) };
         job.last_ran = stint.until;
         self.ended.push((stint, label.clone()));
         if self.efforts.len() > JOBS {

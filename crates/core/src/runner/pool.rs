@@ -260,6 +260,10 @@ impl Pool {
         let worker = self.worker(id);
         let (job, before) = (worker.job.id, std::mem::replace(&mut worker.state, state));
         worker.since = now;
+        if state == State::Busy {
+            // Its start was no task's time.
+            worker.meter.take(now);
+        }
         if before == State::Idle {
             let idle = self.idle.get_mut(&job).expect("it was idle");
             idle.remove(idle.iter().rposition(|each| *each == id).expect("it was idle"));
@@ -300,6 +304,7 @@ impl Pool {
         {
             self.in_use.cpu += template.needs.cpu;
             queue.start_charging(&template.job, template.needs.weight(), now);
+            self.worker(id).meter.set_has_cpu(true, now);
         }
     }
 
@@ -310,7 +315,9 @@ impl Pool {
         {
             self.in_use.cpu -= template.needs.cpu;
             queue.stop_charging(&template.job, template.needs.weight(), now);
-            self.worker(id).blocked_since = now;
+            let worker = self.worker(id);
+            worker.blocked_since = now;
+            worker.meter.set_has_cpu(false, now);
         }
     }
 

@@ -166,6 +166,7 @@ impl Runner {
                 worker.running().into_iter().for_each(|id| self.slots.slot(id).delay_us = None);
             }
             worker.starvation.since = precedence.map(|_| since.unwrap_or(now));
+            worker.meter.set_starved(worker.starvation.is_starved(), now);
             let should_yield = match worker.starvation.since {
                 Some(since) => {
                     let is_lowest = precedence == starved.first().map(|(_, it)| *it);

@@ -7,7 +7,8 @@ use crate::context::Context;
 use crate::diagnostics::{Calendar, Stint};
 use crate::signal::SlotId;
 use crate::{
-    AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId, TaskList, TaskQuery, TaskRow, TaskState,
+    AttemptStage, Effort, Ending, Label, ProcessId, Span, SpanEnd, TaskId, TaskList, TaskQuery, TaskRow,
+    TaskState, Template, Time,
 };
 
 impl Runner {
@@ -21,6 +22,18 @@ impl Runner {
             let stint =
                 Stint::new(&slot.attempt, worker.id, worker.since, calendar.now, SpanEnd::StillRunning);
             Some(stint.dated(Label::of(&slot.template), calendar))
+        })
+    }
+
+    /// What each running attempt has used so far.
+    pub fn running_efforts(&self, now: Time) -> impl Iterator<Item = (&Template, Effort)> {
+        self.pool.iter().filter_map(move |worker| {
+            let template = &*self.running_on(worker)?.template;
+            let busy_us = (now - worker.since).as_micros() as u64;
+            Some((
+                template,
+                Effort { running: 1, busy_us, ..Effort::of_holding(&template.needs, worker.meter.read(now)) },
+            ))
         })
     }
 
@@ -71,7 +84,7 @@ impl Runner {
             && let Some(slot) = self.running_on(worker)
         {
             let stint = Stint::new(&slot.attempt, process, worker.since, cx.now, SpanEnd::WorkerDied);
-            cx.diagnostics.note_run(stint, &slot.attempt, &slot.template);
+            cx.diagnostics.note_run(stint, worker.meter.read(cx.now), &slot.attempt, &slot.template);
         }
     }
 

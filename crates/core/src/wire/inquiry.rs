@@ -5,12 +5,13 @@
 //! [`Window`] is sent.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, TaskId,
-    TaskList, TaskQuery, TaskRow, Window,
+    Checksum, Dossier, GPU, JobId, Moment, Newest, OwnerId, Printed, ProcessId, Resources, ResultId, Seq,
+    Site, TaskId, TaskList, TaskQuery, TaskRow, UNIT, Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +214,10 @@ pub struct Effort {
     pub running: u64,
     pub runs: u64,
     pub busy_us: u64,
+    /// The CPUs that each attempt asked for, times the time for which it was neither blocked nor starved.
+    pub cpu_us: u64,
+    /// The same of GPUs.
+    pub gpu_us: u64,
 }
 
 /// One attempt's time on a worker, as the worker's node saw it.
@@ -264,6 +269,13 @@ impl Progress {
     }
 }
 
+impl Effort {
+    pub(crate) fn of_holding(needs: &Resources, held: Duration) -> Self {
+        let times_held = |amount: u64| (held.as_micros() as f64 * amount as f64 / UNIT as f64) as u64;
+        Self { cpu_us: times_held(needs.cpu), gpu_us: times_held(needs.amount(GPU)), ..Self::default() }
+    }
+}
+
 /// These saturate, since an inquirer adds up whatever the nodes report.
 macro_rules! sums {
     ($($name:ident { $($field:ident),* })*) => {
@@ -278,5 +290,5 @@ macro_rules! sums {
 sums! {
     Volume { held_results, retained_results, copies, stored_bytes, retained_bytes, inline_bytes }
     Progress { submitted, succeeded, failed, rebuilt }
-    Effort { running, runs, busy_us }
+    Effort { running, runs, busy_us, cpu_us, gpu_us }
 }

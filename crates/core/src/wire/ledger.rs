@@ -24,6 +24,8 @@ pub enum ToLedger {
     Past { job: Option<String>, count: u32 },
     /// The last saved lines of a job.
     SavedLog { job: JobId, task: Option<String>, lines: u32 },
+    /// A page of what the jobs in the history have used. `after` comes from the page before.
+    Charges { after: Option<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Bound;
 use std::time::Instant;
 
 use tenure_core::{JobId, Moment, NodeId, Window};
@@ -16,6 +17,7 @@ use crate::words;
 
 /// So many old records are looked at in one step, between which newer ones are saved.
 const PRUNED_AT_ONCE: usize = 8;
+const RECORDS_IN_A_PAGE: usize = 128;
 /// A search lists the records again once the last listing is so many times as old as it took, since a backup may have
 /// been restored.
 const LISTINGS_LIFE: u32 = 50;
@@ -104,6 +106,21 @@ impl Archive {
             self.index()?.iter().rev().copied().filter(|key| is_wanted(key) && !running.contains(&key.job));
         let keys: Vec<_> = keys.take(count).collect();
         self.read(&keys)
+    }
+
+    /// The next few records in the order of their starts, apart from those of `running`, and the next page's `after`.
+    pub fn page(
+        &mut self,
+        after: Option<&str>,
+        running: &BTreeSet<JobId>,
+    ) -> io::Result<(Found, Option<String>)> {
+        if after.is_none() {
+            self.index.take_if(|_| Instant::now() > self.stale_at);
+        }
+        let from = after.and_then(Key::parse).map_or(Bound::Unbounded, Bound::Excluded);
+        let keys = self.index()?.range((from, Bound::Unbounded)).filter(|key| !running.contains(&key.job));
+        let keys: Vec<_> = keys.take(RECORDS_IN_A_PAGE).copied().collect();
+        Ok((self.read(&keys)?, keys.get(RECORDS_IN_A_PAGE - 1).map(Key::name)))
     }
 
     /// Adds a file to a job's log, and returns its path and size.
@@ -235,6 +252,10 @@ impl Key {
     }
 
     fn path(&self) -> String {
-        format!("jobs/{}-{}-{:016x}.json", self.started_ms, self.job, self.name_hash)
+        format!("jobs/{}", self.name())
+    }
+
+    fn name(&self) -> String {
+        format!("{}-{}-{:016x}.json", self.started_ms, self.job, self.name_hash)
     }
 }

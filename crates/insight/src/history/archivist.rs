@@ -18,9 +18,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::archive::{Archive, Found};
 use super::entry::Entry;
 use super::ledger::{Entries, Members, lock};
+use super::past::lost_if_abandoned;
 use super::record::Record;
 use super::spool::Spool;
 use super::storage::Storage;
+use super::usage::{Charge, Charges};
 use crate::logs::{Line, NewLines};
 use crate::{Cluster, Log, Survey, words};
 
@@ -116,6 +118,10 @@ impl Archivist {
             records: Vec::new(),
             troubles: vec![format!("Saved jobs are left out: {why}.")],
         })
+    }
+
+    pub async fn charges(&self, after: Option<String>) -> Result<Charges, String> {
+        self.ask(move |keeper| keeper.charges(after.as_deref())).await
     }
 
     pub async fn log(&self, job: JobId, task: Option<String>, lines: usize) -> Result<Log, String> {
@@ -229,7 +235,7 @@ impl Keeper {
         if !has_jobs {
             return Ok(());
         }
-        self.term.map_or(Ok(()), |_| self.archive.prune(words::now() - self.days * SECONDS_IN_A_DAY))
+        self.term.map_or(Ok(()), |_| self.archive.prune(self.kept_since()))
     }
 
     /// Saves a record that this head or an earlier one has spooled, unless the history has a later one.
@@ -270,21 +276,38 @@ impl Keeper {
         Ok(found)
     }
 
+    /// It fails unless every job that has ended is in the history, since a bill must leave none out.
+    fn charges(&mut self, after: Option<&str>) -> io::Result<Charges> {
+        self.save_due_records()?;
+        self.spool.clone().drain(|job, record| self.save_spooled(job, &record))?;
+        let running = self.jobs_where(|entry| entry.is_described() && !entry.state().has_ended());
+        let (Found { records, troubles }, next) = self.archive.page(after, &running)?;
+        let records = records.into_iter().map(|record| lost_if_abandoned(record, &BTreeSet::new()));
+        let charges = records.filter(|record| record.state.has_ended()).map(Charge::from).collect();
+        Ok(Charges { charges, troubles, next, kept_since: self.kept_since() })
+    }
+
+    fn kept_since(&self) -> f64 {
+        words::now() - self.days * SECONDS_IN_A_DAY
+    }
+
     fn jobs_where(&self, is_wanted: impl Fn(&Entry) -> bool) -> BTreeSet<JobId> {
         self.entries.lock().iter().filter(|(_, entry)| is_wanted(entry)).map(|(&job, _)| job).collect()
     }
 
     /// The records go first, because a log may have to wait for a node that does not answer.
     fn save_due_jobs(&mut self) -> io::Result<()> {
-        self.follow_changes()?;
-        for job in self.jobs_where(|entry| entry.is_due_to_be_saved()) {
-            self.save_record(job)?;
-        }
+        self.save_due_records()?;
         let entries = self.entries.lock();
         self.logs.retain(|job, _| entries.contains_key(job));
         drop(entries);
         // A standby that asked itself for the roster would take that call for a sign that the leader is lost.
         self.members.term().map_or(Ok(()), |_| self.save_logs())
+    }
+
+    fn save_due_records(&mut self) -> io::Result<()> {
+        self.follow_changes()?;
+        self.jobs_where(Entry::is_due_to_be_saved).into_iter().try_for_each(|job| self.save_record(job))
     }
 
     fn save_record(&mut self, job: JobId) -> io::Result<()> {

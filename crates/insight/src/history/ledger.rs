@@ -16,6 +16,7 @@ use super::counters::Counters;
 use super::entry::Entry;
 use super::past::Past;
 use super::record::Record;
+use super::usage::Charges;
 use crate::{Cluster, Log, words};
 
 /// This many ended jobs stay in memory.
@@ -128,6 +129,9 @@ impl Ledger {
             }
             ToLedger::Past { job, count } => {
                 tokio::spawn(async move { answer(&later, &ledger.past(job, count as usize).await) });
+            }
+            ToLedger::Charges { after } => {
+                tokio::spawn(async move { answer(&later, &ledger.charges(after).await) });
             }
             ToLedger::SavedLog { job, task, lines } => {
                 tokio::spawn(
@@ -253,6 +257,13 @@ impl Ledger {
             .map(|it| it.0.to_string())
             .collect();
         Past::new(history, recent, stored, &gone, job.as_deref(), count)
+    }
+
+    async fn charges(&self, after: Option<String>) -> Result<Charges, String> {
+        match &self.archivist {
+            Some(archivist) => archivist.charges(after).await,
+            None => Err("the head keeps no record to add up; start it with --history".into()),
+        }
     }
 
     async fn saved_log(&self, job: JobId, task: Option<String>, lines: usize) -> Result<Option<Log>, String> {

@@ -9,6 +9,7 @@
 //! | `archive`, `storage` | the files under `--history`, and the process that reads and writes them |
 //! | `spool` | the records that the storage has not taken, in a folder of the head's own |
 //! | `past` | `tenure jobs --past` |
+//! | `usage` | `tenure usage` |
 
 mod archive;
 mod archivist;
@@ -19,9 +20,11 @@ mod past;
 mod record;
 mod spool;
 mod storage;
+mod usage;
 
 pub use archivist::History;
 pub(crate) use counters::{AccountCounters, Counters};
 pub use ledger::Ledger;
 pub use past::Past;
 pub(crate) use record::{Record, State};
+pub use usage::{Bill, Grouping};

@@ -9,7 +9,8 @@ use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
 
 use crate::words;
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+const FIRST_METERED_FORMAT: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -51,6 +52,11 @@ pub(crate) struct Totals {
     pub rebuilt: u64,
     pub runs: u64,
     pub busy_seconds: f64,
+    /// These two are `None` in earlier formats, which did not measure them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_seconds: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gpu_seconds: Option<f64>,
 }
 
 impl Record {
@@ -85,6 +91,10 @@ impl Record {
             }
             _ => serde_json::from_value(value).map_err(damaged),
         }
+    }
+
+    pub fn is_metered(&self) -> bool {
+        self.format >= FIRST_METERED_FORMAT
     }
 
     pub fn totals(&self) -> Totals {
@@ -145,6 +155,8 @@ impl Totals {
     }
 
     fn combine(self, other: Self, by: fn(u64, u64) -> u64, seconds_by: fn(f64, f64) -> f64) -> Self {
+        let if_measured =
+            |a: Option<f64>, b: Option<f64>| a.or(b).map(|_| seconds_by(a.unwrap_or(0.0), b.unwrap_or(0.0)));
         Self {
             submitted: by(self.submitted, other.submitted),
             succeeded: by(self.succeeded, other.succeeded),
@@ -152,6 +164,8 @@ impl Totals {
             rebuilt: by(self.rebuilt, other.rebuilt),
             runs: by(self.runs, other.runs),
             busy_seconds: seconds_by(self.busy_seconds, other.busy_seconds),
+            cpu_seconds: if_measured(self.cpu_seconds, other.cpu_seconds),
+            gpu_seconds: if_measured(self.gpu_seconds, other.gpu_seconds),
         }
     }
 }
@@ -166,6 +180,8 @@ impl From<FunctionCounts> for Totals {
             rebuilt,
             runs: effort.runs,
             busy_seconds: effort.busy_us as f64 / 1e6,
+            cpu_seconds: Some(effort.cpu_us as f64 / 1e6),
+            gpu_seconds: Some(effort.gpu_us as f64 / 1e6),
         }
     }
 }
