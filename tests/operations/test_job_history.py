@@ -4,6 +4,8 @@ import json
 import os
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -182,6 +184,23 @@ def test_old_jobs_are_removed_and_files_that_cannot_be_read_are_named_and_kept(c
     assert f"{damaged.name} is left out: it is damaged" in troubles and "needs a later release" in troubles
     assert set(folder.glob("jobs/*")) >= {long, damaged, newer}
     assert {it.name for it in folder.glob("logs/*")} == {record["id"] for record in records[1:]}
+
+
+def test_a_folder_that_goes_just_before_a_write_is_not_made_again(tmp_path):
+    (folder := tmp_path / "history").mkdir()
+    command = [sys.executable, "-m", "tenure._storage", folder]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as storage:
+
+        def request(*words: str) -> dict:
+            print(json.dumps(words), file=storage.stdin, flush=True)
+            return json.loads(storage.stdout.readline())
+
+        write = ["write", "logs/1/0.jsonl", "{}", request("identity")["Ok"]]
+        assert request(*write) == {"Ok": None}
+        folder.rename(tmp_path / "away")
+        assert "Err" in request(*write) and not folder.exists()
+        folder.mkdir()
+        assert "has been replaced" in request(*write)["Err"] and not any(folder.iterdir())
 
 
 def test_a_bad_address_is_refused_at_the_start():

@@ -40,9 +40,8 @@ def usage(cluster, *flags: str):
 
 
 def write_jobs(folder: Path, changes: list[dict]) -> None:
-    """Each is the sample's job that succeeded, with one CPU second, and with these fields changed."""
+    """Each is the sample's job that succeeded, with these fields changed."""
     record = json.loads(min((SAMPLES / "format-3/jobs").iterdir()).read_text())
-    record["functions"]["price"]["cpu_seconds"] = 1.0
     (folder / "jobs").mkdir(parents=True)
     for number, change in enumerate(changes, 1):
         path = folder / f"jobs/{number}-{number:016x}-{0:016x}.json"
@@ -134,18 +133,53 @@ def test_a_task_is_not_billed_while_a_higher_priority_has_its_cpu(cluster, scrip
     assert 0 < held["cpu_seconds"] <= held["busy_seconds"] - 1.9
 
 
-def test_each_job_of_a_long_history_is_billed_once_in_the_period_of_its_end(cluster, tmp_path):
-    new_year = 1_798_761_600
-    jobs = [{"until": new_year + n - 100, "account": f"desk{n % 2}", "user": '=a,"b"'} for n in range(384)]
+def test_each_second_of_a_long_history_is_billed_once_in_its_hour(cluster, tmp_path):
+    def job(number: int) -> dict:
+        """The first hundred end before the new year, and the others go on into it."""
+        new_year = 1_798_761_600
+        totals = {new_year - 7200: 0, new_year - 3600: 1} | ({new_year: 3} if number >= 100 else {})
+        hours = {hour: {"cpu": cpu, "gpu": 0} for hour, cpu in totals.items()}
+        return {"billed": {"hours": hours}, "account": f"desk{number % 2}", "user": '=a,"b"'}
+
+    jobs = [job(number) for number in range(384)]
     write_jobs(tmp_path / "history", jobs)
     keep_history(cluster, tmp_path / "history", FOR_EVER)
     before, after = (ask(cluster, "usage", f"{flag}=2027-01-01")["rows"] for flag in ("--until", "--since"))
-    assert [it["cpu_seconds"] for it in [*before.values(), *after.values()]] == [50, 50, 142, 142]
+    assert [it["cpu_seconds"] for it in [*before.values(), *after.values()]] == [192, 192, 284, 284]
     assert list(csv.reader(say(cluster, "usage", "--by=user", "--csv").splitlines())) == [
         ["user", "jobs", "cpu_seconds", "gpu_seconds", "unmetered_jobs"],
-        ['\'=a,"b"', "384", "384.000", "0.000", "0"],
+        ['\'=a,"b"', "384", "952.000", "0.000", "0"],
     ]
-    assert "desk0    1     1.000" in say(cluster, "usage", "--until=2026-12-31T23:58:21Z")
+    assert "desk0    192   0.000" in say(cluster, "usage", "--until=2026-12-31T23:00:00Z")
+    assert "a whole hour" in usage(cluster, "--until=2026-12-31T23:58:21Z").stderr
+
+
+def test_a_new_head_bills_what_is_left_of_a_job_and_keeps_the_work_of_dead_nodes(cluster, tmp_path):
+    """The old head's last save is moved to an earlier hour, in which the job looks lost."""
+    history = tmp_path / "history"
+    keep_history(cluster, history, FOR_EVER)
+    first = cluster.add_node(cpus=8)
+    tenure.init(cluster.address, account="rates")
+    nap = tenure.remote(time.sleep)
+
+    def billed(*flags: str) -> float:
+        return ask(cluster, "usage", *flags)["rows"].get("rates", {}).get("cpu_seconds", 0)
+
+    get(nap.options(num_cpus=8).remote(1))
+    earlier = eventually(billed, "the running job to be billed")
+    first.kill()
+    cluster.head.kill()
+    [path] = history.glob("jobs/*.json")
+    record = json.loads(path.read_text())
+    record["billed"]["hours"] = {0: max(record["billed"]["hours"].values(), key=lambda it: it["cpu"])}
+    path.write_text(json.dumps(record | {"until": 1}))
+    cluster.head.start()
+    cluster.add_node(cpus=1)
+    get(nap.remote(1))
+    tenure.shutdown()
+    eventually(lambda: billed("--since=1970-01-02") >= 1, "the later task to be billed")
+    assert billed("--until=1970-01-02") == earlier
+    assert billed() == pytest.approx(earlier + billed("--since=1970-01-02"))
 
 
 @pytest.mark.parametrize("sample", ["format-1", "format-2"])

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
 use tenure_core::{ResultId, TaskList};
 use tenure_head::{Endpoints, EtcdOptions};
-use tenure_insight::{Grouping, MonitoringOptions, parse_date};
+use tenure_insight::{Grouping, MonitoringOptions, SECONDS_IN_AN_HOUR, parse_date};
 use tenure_link::Heads;
 
 use crate::overnight::Overnight;
@@ -83,12 +83,12 @@ pub(crate) enum Look {
         #[command(flatten)]
         asking: Asking,
     },
-    /// Add up the CPU and GPU seconds of the jobs that have ended, from the head's history
+    /// Add up the CPU and GPU seconds of the jobs in the head's history
     Usage {
-        /// Only the jobs that ended on this day or later, in UTC: 2027-01-01, or 2027-01-01T06:00:00Z
+        /// From this day or hour, in UTC: 2027-01-01, or 2027-01-01T06:00:00Z
         #[arg(long, value_name = "DATE", value_parser = date)]
         since: Option<f64>,
-        /// Only the jobs that ended before this
+        /// Up to the start of this day or hour
         #[arg(long, value_name = "DATE", value_parser = date)]
         until: Option<f64>,
         /// A row for each account, user or name
@@ -392,7 +392,8 @@ fn grouping(text: &str) -> Result<Grouping, &'static str> {
 }
 
 fn date(text: &str) -> Result<f64, &'static str> {
-    parse_date(text).ok_or("give a day or a time in UTC, such as 2027-01-01 or 2027-01-01T06:00:00Z")
+    let hour = parse_date(text).filter(|time| time % SECONDS_IN_AN_HOUR as f64 == 0.0);
+    hour.ok_or("give a day or a whole hour in UTC, such as 2027-01-01 or 2027-01-01T06:00:00Z")
 }
 
 fn cpus(text: &str) -> Result<f64, &'static str> {

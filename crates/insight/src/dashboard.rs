@@ -95,7 +95,7 @@ impl Dashboard {
         listening(listener.local_addr()?);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener)?;
-            Ok(http::accept(listener, CALLERS_AT_ONCE, |socket| self.clone().serve(socket)).await)
+            Ok(http::accept(listener, CALLERS_AT_ONCE, |socket, _| self.clone().serve(socket)).await)
         })
     }
 

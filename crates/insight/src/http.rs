@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -52,6 +53,12 @@ pub(crate) struct Response {
 #[derive(Clone)]
 pub(crate) struct Turns(Arc<Semaphore>);
 
+/// One caller's place at a port.
+#[derive(Clone, Default)]
+pub(crate) struct Place {
+    is_kept: Arc<AtomicBool>,
+}
+
 /// Answers one request. The caller bounds how long that may take.
 pub(crate) async fn answer_one<Answering: Future<Output = Response>>(
     connection: impl AsyncRead + AsyncWrite + Unpin,
@@ -67,28 +74,37 @@ pub(crate) async fn answer_one<Answering: Future<Output = Response>>(
     let _ = server.serve_connection(TokioIo::new(connection), service).await;
 }
 
-/// Gives each caller a task of its own. With all `places` taken the oldest goes, so idle connections keep nobody out.
+/// Gives each caller a task of its own. With all `places` taken, the oldest whose place is not kept goes. So idle
+/// connections keep nobody out, and end no answer to a caller that has shown a token.
 pub(crate) async fn accept<Serving: Future<Output = ()> + Send + 'static>(
     listener: TcpListener,
     places: usize,
-    serve: impl Fn(TcpStream) -> Serving,
+    serve: impl Fn(TcpStream, Place) -> Serving,
 ) -> Infallible {
-    let mut visits = VecDeque::<JoinHandle<_>>::new();
+    let mut visits = VecDeque::<(JoinHandle<_>, Place)>::new();
     loop {
         let Ok((socket, _)) = listener.accept().await else {
             // The process has no descriptors left. They come back as visits end.
             sleep(ACCEPT_RETRY).await;
             continue;
         };
-        visits.retain(|visit| !visit.is_finished());
+        visits.retain(|(visit, _)| !visit.is_finished());
+        let oldest_stranger = visits.iter().position(|(_, place)| !place.is_kept.load(Relaxed));
         if visits.len() >= places
-            && let Some(oldest) = visits.pop_front()
+            && let Some((oldest, _)) = visits.remove(oldest_stranger.unwrap_or(0))
         {
             oldest.abort();
             // Its descriptor is closed only once its task has ended.
             let _ = oldest.await;
         }
-        visits.push_back(tokio::spawn(timeout(VISIT_TIMEOUT, serve(socket))));
+        let place = Place::default();
+        visits.push_back((tokio::spawn(timeout(VISIT_TIMEOUT, serve(socket, place.clone()))), place));
+    }
+}
+
+impl Place {
+    pub fn keep(&self) {
+        self.is_kept.store(true, Relaxed);
     }
 }
 
@@ -150,5 +166,34 @@ impl Turns {
         });
         let failed = |_| Response::refusal(StatusCode::INTERNAL_SERVER_ERROR, "It could not be worked out.");
         response.await.unwrap_or_else(failed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn strangers_end_each_others_visits_and_not_one_whose_place_is_kept() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(accept(listener, 2, |mut socket, place| async move {
+            while let Ok(byte) = socket.read_u8().await {
+                place.keep();
+                socket.write_u8(byte).await.unwrap();
+            }
+        }));
+        let echo = async |socket: &mut TcpStream| socket.write_u8(7).await.and(socket.read_u8().await);
+        let mut scraper = TcpStream::connect(address).await.unwrap();
+        echo(&mut scraper).await.unwrap();
+        let mut stranger = TcpStream::connect(address).await.unwrap();
+        let _another = TcpStream::connect(address).await.unwrap();
+        tokio::select! {
+            _ = stranger.read_u8() => {}
+            _ = scraper.read_u8() => panic!("the scrape was ended"),
+        }
+        assert_eq!(echo(&mut scraper).await.unwrap(), 7);
     }
 }

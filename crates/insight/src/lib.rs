@@ -35,7 +35,7 @@ mod words;
 
 pub use dashboard::Dashboard;
 pub use explain::Explanation;
-pub use history::{Bill, Grouping, History, Ledger, Past};
+pub use history::{Bill, Grouping, History, Ledger, Past, SECONDS_IN_AN_HOUR};
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;

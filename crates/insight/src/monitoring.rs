@@ -15,7 +15,7 @@ use tenure_link::Secret;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::http::{self, Response, Turns, Visit};
+use crate::http::{self, Place, Response, Turns, Visit};
 use crate::metrics::Metrics;
 use crate::{Cluster, Ledger};
 
@@ -96,22 +96,22 @@ impl Monitoring {
     ) -> io::Result<()> {
         let Self { listener, token, tls, .. } = self;
         let pages = Arc::new(Pages { token, cluster, ledger, vitals: Box::new(vitals), turns: Turns::new() });
-        let serve = move |socket| pages.clone().serve(socket, tls.clone());
+        let serve = move |socket, place| pages.clone().serve(socket, place, tls.clone());
         tokio::spawn(http::accept(tokio::net::TcpListener::from_std(listener)?, CALLERS_AT_ONCE, serve));
         Ok(())
     }
 }
 
 impl Pages {
-    async fn serve(self: Arc<Self>, socket: TcpStream, tls: Option<TlsAcceptor>) {
-        let respond = move |visit| self.clone().respond(visit);
+    async fn serve(self: Arc<Self>, socket: TcpStream, place: Place, tls: Option<TlsAcceptor>) {
+        let respond = move |visit| self.clone().respond(visit, place.clone());
         let Some(tls) = tls else { return http::answer_one(socket, respond).await };
         if let Ok(encrypted) = tls.accept(socket).await {
             http::answer_one(encrypted, respond).await;
         }
     }
 
-    async fn respond(self: Arc<Self>, visit: Visit) -> Response {
+    async fn respond(self: Arc<Self>, visit: Visit, place: Place) -> Response {
         match &*visit.path {
             "/healthz" => Response::ok("text/plain", "This head is running.\n"),
             "/readyz" => match (self.vitals)() {
@@ -122,6 +122,7 @@ impl Pages {
                 Vitals { leads: false, .. } => Response::ok("text/plain", "This head stands by.\n"),
             },
             "/metrics" if visit.bearer.is_some_and(|bearer| self.token.is(&bearer)) => {
+                place.keep();
                 self.turns.clone().work_out(move || self.scrape().into()).await
             }
             "/metrics" => Response::refusal(

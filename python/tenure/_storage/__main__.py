@@ -4,14 +4,17 @@ Each request is a line of JSON, `[OPERATION, ARGUMENT, ...]`.
 So is each answer: `{"Ok": VALUE}` or `{"Err": WHY}`.
 """
 
+import contextlib
 import errno
 import functools
 import json
 import os
 import sys
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from tenure._storage import Storage, mounts, open_address
+from tenure._storage.folder import Folder
 
 _READS_AT_ONCE = 16
 
@@ -29,12 +32,28 @@ def _perform(storage: Storage, request: list[str]) -> object:
         case ["read", *paths]:
             with ThreadPoolExecutor(_READS_AT_ONCE) as readers:
                 return list(readers.map(lambda path: _read_text(storage, path), paths))
-        case ["write", path, text]:
-            storage.write(path, text.encode())
+        case ["write", path, text, identity]:
+            with _held(storage, identity) as held:
+                held.write(path, text.encode())
             _remember_mounts(storage.address, storage.identity())
         case ["remove", path]:
             storage.remove(path)
     return None
+
+
+@contextlib.contextmanager
+def _held(storage: Storage, identity: str) -> Iterator[Storage]:
+    """The folder that the head last saw. A write by its path would make another if it had gone meanwhile."""
+    if not identity or not isinstance(storage, Folder):
+        yield storage
+        return
+    descriptor = os.open(storage.address, os.O_PATH | os.O_DIRECTORY)
+    try:
+        if (held := Folder(f"/proc/self/fd/{descriptor}")).identity() != identity:
+            raise OSError("its folder has been replaced")
+        yield held
+    finally:
+        os.close(descriptor)
 
 
 @functools.lru_cache(maxsize=1)

@@ -74,10 +74,10 @@ impl Archive {
     pub fn save(&mut self, job: JobId, record: &Record) -> io::Result<()> {
         let key = Key::of(job, record);
         let text = serde_json::to_string_pretty(record)? + "\n";
-        self.storage.write(&key.path(), &text)?;
+        self.write(&key.path(), &text)?;
         self.index()?.insert(key);
         if record.state.is_final() {
-            self.storage.write(&key.path_of_end(), &text)?;
+            self.write(&key.path_of_end(), &text)?;
         }
         Ok(())
     }
@@ -108,17 +108,13 @@ impl Archive {
         self.read(&keys)
     }
 
-    /// The next few records in the order of their starts, apart from those of `running`, and the next page's `after`.
-    pub fn page(
-        &mut self,
-        after: Option<&str>,
-        running: &BTreeSet<JobId>,
-    ) -> io::Result<(Found, Option<String>)> {
+    /// The next few records in the order of their starts, and the next page's `after`.
+    pub fn page(&mut self, after: Option<&str>) -> io::Result<(Found, Option<String>)> {
         if after.is_none() {
             self.index.take_if(|_| Instant::now() > self.stale_at);
         }
         let from = after.and_then(Key::parse).map_or(Bound::Unbounded, Bound::Excluded);
-        let keys = self.index()?.range((from, Bound::Unbounded)).filter(|key| !running.contains(&key.job));
+        let keys = self.index()?.range((from, Bound::Unbounded));
         let keys: Vec<_> = keys.take(RECORDS_IN_A_PAGE).copied().collect();
         Ok((self.read(&keys)?, keys.get(RECORDS_IN_A_PAGE - 1).map(Key::name)))
     }
@@ -128,13 +124,13 @@ impl Archive {
         let text: String =
             lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n")).collect::<io::Result<_>>()?;
         let path = format!("logs/{job}/{:.0}.jsonl", words::now() * 1e6);
-        self.storage.write(&path, &text).map(|()| (path, text.len()))
+        self.write(&path, &text).map(|()| (path, text.len()))
     }
 
     /// Removes the oldest file of a job's log, and leaves a line that says so.
     pub fn trim_log(&mut self, job: JobId, path: &str) -> io::Result<()> {
         let gap = serde_json::to_string(&Line::of_gap(job, job.driver(), Moment(0)))?;
-        self.storage.write(&format!("logs/{job}/0.jsonl"), &(gap + "\n"))?;
+        self.write(&format!("logs/{job}/0.jsonl"), &(gap + "\n"))?;
         self.storage.remove(path)
     }
 
@@ -195,6 +191,10 @@ impl Archive {
             self.pruned_to = key;
         }
         Ok(())
+    }
+
+    fn write(&mut self, path: &str, text: &str) -> io::Result<()> {
+        self.storage.write(path, text, self.identity.as_deref())
     }
 
     fn index(&mut self) -> io::Result<&mut BTreeSet<Key>> {

@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::archive::{Archive, Found};
 use super::entry::Entry;
 use super::ledger::{Entries, Members, lock};
-use super::past::lost_if_abandoned;
 use super::record::Record;
 use super::spool::Spool;
 use super::storage::Storage;
@@ -230,7 +229,7 @@ impl Keeper {
             self.save_due_jobs()?;
         }
         if self.members.term().is_some() {
-            self.spool.clone().drain(|job, record| self.save_spooled(job, &record))?;
+            self.spool.clone().drain(|job, record| self.save_spooled(job, record))?;
         }
         if !has_jobs {
             return Ok(());
@@ -239,13 +238,15 @@ impl Keeper {
     }
 
     /// Saves a record that this head or an earlier one has spooled, unless the history has a later one.
-    fn save_spooled(&mut self, job: JobId, record: &Record) -> io::Result<()> {
+    fn save_spooled(&mut self, job: JobId, mut record: Record) -> io::Result<()> {
         self.follow_changes()?;
-        let is_later = |saved: Record| {
+        let is_later = |saved: &Record| {
             saved.state.is_final() || (!record.state.is_final() && saved.until >= record.until)
         };
-        if !self.archive.saved(job, record)?.is_some_and(is_later) {
-            self.archive.save(job, record)?;
+        let saved = self.archive.saved(job, &record)?;
+        if !saved.as_ref().is_some_and(is_later) {
+            record.bill(saved.map(|it| it.billed).unwrap_or_default());
+            self.archive.save(job, &record)?;
             // If this head knows more of the job, it saves that in the next round.
             self.entries.lock().entry(job).and_modify(|entry| entry.saved = None);
         }
@@ -279,11 +280,10 @@ impl Keeper {
     /// It fails unless every job that has ended is in the history, since a bill must leave none out.
     fn charges(&mut self, after: Option<&str>) -> io::Result<Charges> {
         self.save_due_records()?;
-        self.spool.clone().drain(|job, record| self.save_spooled(job, &record))?;
-        let running = self.jobs_where(|entry| entry.is_described() && !entry.state().has_ended());
-        let (Found { records, troubles }, next) = self.archive.page(after, &running)?;
-        let records = records.into_iter().map(|record| lost_if_abandoned(record, &BTreeSet::new()));
-        let charges = records.filter(|record| record.state.has_ended()).map(Charge::from).collect();
+        self.spool.clone().drain(|job, record| self.save_spooled(job, record))?;
+        let (Found { records, mut troubles }, next) = self.archive.page(after)?;
+        let charge = |record| Charge::try_from(record).map_err(|why| troubles.push(why)).ok();
+        let charges = records.into_iter().filter_map(charge).collect();
         Ok(Charges { charges, troubles, next, kept_since: self.kept_since() })
     }
 
@@ -318,11 +318,16 @@ impl Keeper {
             entries.lock().entry(job).and_modify(|entry| entry.adopt(saved));
         }
         let made = Instant::now();
-        let Some(record) = entries.lock().get(&job).and_then(|entry| entry.record(job)) else {
+        let snapshot = |entry: &Entry| Some((entry.record(job)?, entry.metering.clone()));
+        let Some((mut record, metering)) = entries.lock().get(&job).and_then(snapshot) else {
             return Ok(());
         };
+        record.bill(metering);
         self.archive.save(job, &record)?;
-        entries.lock().entry(job).and_modify(|entry| entry.saved = Some((made, record.state)));
+        entries.lock().entry(job).and_modify(|entry| {
+            entry.saved = Some((made, record.state));
+            entry.metering.merge(record.billed);
+        });
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use tenure_core::{JobDescription, JobId, JobOutcome, JobReport, Moment, NodeId, OTHER_TASKS, Verdict};
 
 use super::counters::{Counted, Counters};
+use super::metering::Metering;
 use super::record::{Record, State, Totals};
 use crate::words;
 
@@ -44,6 +45,7 @@ pub(super) struct Entry {
     /// When the last record that is in the history was made, and the state in it.
     pub saved: Option<(Instant, State)>,
     counted: Counted,
+    pub metering: Metering,
 }
 
 impl Entry {
@@ -66,6 +68,7 @@ impl Entry {
             changed,
             saved,
             counted: Counted::default(),
+            metering: Metering::default(),
         }
     }
 
@@ -87,6 +90,8 @@ impl Entry {
         let kept = self.by_node.entry(node).or_default();
         kept.resize(kept.len().max(row.len()), Totals::default());
         kept.iter_mut().zip(row).for_each(|(kept, new)| *kept = kept.at_least(new));
+        let total = kept.iter().fold(Totals::default(), |sum, &each| sum.plus(each));
+        self.metering.on_node_total(node.to_string(), total.billable());
     }
 
     /// The first definite outcome stands. So a killed driver that then fails with the error is still recorded as killed.
@@ -152,7 +157,8 @@ impl Entry {
     }
 
     /// Takes up what a head has saved of the job. That may have counted nodes that have died since, or seen its end.
-    pub fn adopt(&mut self, Record { state, reason, until, functions, .. }: Record) {
+    pub fn adopt(&mut self, Record { state, reason, until, functions, billed, .. }: Record) {
+        self.metering.merge(billed);
         raise(&mut self.floor, functions);
         let outcome = match state {
             State::Succeeded => JobOutcome::Succeeded,
@@ -179,6 +185,7 @@ impl Entry {
         if !self.by_node.is_empty() {
             self.floor = self.functions();
             (self.by_node, self.places) = Default::default();
+            self.metering = self.metering.without_nodes();
         }
     }
 
@@ -190,7 +197,8 @@ impl Entry {
         let (state, reason) = self.standing();
         let record = Record::new(job, self.description.clone()?, state);
         let until = self.ended.unwrap_or(record.until);
-        Some(Record { until, reason: reason.map(String::from), functions: self.functions(), ..record })
+        let (functions, billed) = (self.functions(), self.metering.without_nodes());
+        Some(Record { until, reason: reason.map(String::from), functions, billed, ..record })
     }
 
     fn standing(&self) -> (State, Option<&str>) {

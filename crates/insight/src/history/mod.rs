@@ -3,6 +3,7 @@
 //! | Module | Has |
 //! |---|---|
 //! | `record` | one job, in the stored format |
+//! | `metering` | the seconds that a job is billed, by hour |
 //! | `entry`, `ledger` | the running and recent jobs, in the head's memory |
 //! | `counters` | what each account has done since the head started, for Prometheus |
 //! | `archivist` | the thread that saves them, so that slow storage holds up nothing else |
@@ -16,6 +17,7 @@ mod archivist;
 mod counters;
 mod entry;
 mod ledger;
+mod metering;
 mod past;
 mod record;
 mod spool;
@@ -25,6 +27,7 @@ mod usage;
 pub use archivist::History;
 pub(crate) use counters::{AccountCounters, Counters};
 pub use ledger::Ledger;
+pub use metering::SECONDS_IN_AN_HOUR;
 pub use past::Past;
 pub(crate) use record::{Record, State};
 pub use usage::{Bill, Grouping};

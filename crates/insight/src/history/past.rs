@@ -81,7 +81,7 @@ impl Past {
 
 /// A job that was saved as running may be paused, or belong to another cluster that has the same history.
 /// `gone` has the ids of those whose drivers are known to have ended.
-pub(super) fn lost_if_abandoned(record: Record, gone: &BTreeSet<String>) -> Record {
+fn lost_if_abandoned(record: Record, gone: &BTreeSet<String>) -> Record {
     let is_overdue = || words::now() - record.until >= SILENCE_PATIENCE.as_secs_f64();
     let has_ended_here = || {
         fs::read_to_string("/proc/sys/kernel/hostname").is_ok_and(|it| it.trim() == record.hostname)

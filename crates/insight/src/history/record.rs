@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
 
+use super::metering::{Metering, Seconds};
 use crate::words;
 
 const FORMAT: u32 = 3;
@@ -29,6 +30,9 @@ pub(crate) struct Record {
     /// The error of a job that has failed, who killed one, or how one was lost.
     pub reason: Option<String>,
     pub functions: BTreeMap<String, Totals>,
+    /// It is empty in earlier formats, and until the record has been saved.
+    #[serde(default, skip_serializing_if = "Metering::is_empty")]
+    pub billed: Metering,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,7 +68,7 @@ impl Record {
     pub fn new(job: JobId, description: JobDescription, state: State) -> Self {
         let JobDescription { name, user, account, hostname, pid, started } = description;
         let (id, started, until) = (job.to_string(), words::seconds(started), words::now());
-        let (reason, functions) = Default::default();
+        let (reason, functions, billed) = Default::default();
         Self {
             format: FORMAT,
             id,
@@ -78,6 +82,7 @@ impl Record {
             state,
             reason,
             functions,
+            billed,
         }
     }
 
@@ -95,6 +100,17 @@ impl Record {
 
     pub fn is_metered(&self) -> bool {
         self.format >= FIRST_METERED_FORMAT
+    }
+
+    /// Call it just before a save, with all that is known of the job's bill.
+    pub fn bill(&mut self, known: Metering) {
+        if self.is_metered() {
+            self.billed.merge(known);
+            self.billed.count(self.totals().billable(), words::now());
+        }
+        if self.state.is_final() {
+            self.billed = self.billed.without_nodes();
+        }
     }
 
     pub fn totals(&self) -> Totals {
@@ -147,6 +163,10 @@ impl Totals {
 
     pub fn at_least(self, other: Self) -> Self {
         self.combine(other, u64::max, f64::max)
+    }
+
+    pub fn billable(self) -> Seconds {
+        Seconds { cpu: self.cpu_seconds.unwrap_or(0.0), gpu: self.gpu_seconds.unwrap_or(0.0) }
     }
 
     pub fn progress(self) -> Progress {

@@ -40,8 +40,9 @@ impl Storage {
         self.call(&["identity"])
     }
 
-    pub fn write(&mut self, path: &str, text: &str) -> io::Result<()> {
-        self.call(&["write", path, text])
+    /// It fails if the address no longer leads to the files of that `identity`.
+    pub fn write(&mut self, path: &str, text: &str, identity: Option<&str>) -> io::Result<()> {
+        self.call(&["write", path, text, identity.unwrap_or_default()])
     }
 
     /// They are read in parallel. One that is absent gives `None`.

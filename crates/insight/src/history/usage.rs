@@ -1,6 +1,6 @@
 //! `tenure usage`: what the jobs in the history have used, by account, user or name.
 //!
-//! A job counts whole, in the period in which it ended. So periods that do not overlap bill no job twice.
+//! A period is a whole number of hours, and `metering` puts each second of a job in one hour.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,6 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tenure_core::ToLedger;
 
+use super::metering::Seconds;
 use super::record::Record;
 use crate::words::{self, table};
 use crate::{Error, Survey};
@@ -23,7 +24,7 @@ pub enum Grouping {
 #[derive(Debug, Serialize)]
 pub struct Bill {
     by: Grouping,
-    /// Times are seconds since 1970. A job that ended at `until` is not included.
+    /// Times are seconds since 1970. The hour that starts at `until` is not included.
     since: Option<f64>,
     until: Option<f64>,
     rows: BTreeMap<String, Sum>,
@@ -51,15 +52,14 @@ pub(super) struct Charges {
     pub kept_since: f64,
 }
 
-/// One job that has ended.
+/// One job.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Charge {
     account: String,
     user: String,
     name: String,
-    ended: f64,
-    /// Of CPUs and of GPUs.
-    seconds: Option<(f64, f64)>,
+    /// What counts at each time. An unmetered job has only the time of its last save.
+    seconds: Vec<(f64, Option<Seconds>)>,
 }
 
 impl Survey {
@@ -86,12 +86,16 @@ impl Survey {
     }
 }
 
-impl From<Record> for Charge {
-    fn from(record: Record) -> Self {
-        let totals = record.totals();
-        let seconds = (totals.cpu_seconds.unwrap_or(0.0), totals.gpu_seconds.unwrap_or(0.0));
-        let seconds = record.is_metered().then_some(seconds);
-        Self { account: record.account, user: record.user, name: record.name, ended: record.until, seconds }
+impl TryFrom<Record> for Charge {
+    type Error = String;
+
+    fn try_from(record: Record) -> Result<Self, String> {
+        let seconds = match (record.is_metered(), record.billed.is_empty()) {
+            (true, true) => return Err(format!("Job {} is left out: its record lacks `billed`.", record.id)),
+            (true, false) => record.billed.by_hour().map(|(hour, used)| (hour as f64, Some(used))).collect(),
+            (false, _) => vec![(record.until, None)],
+        };
+        Ok(Self { account: record.account, user: record.user, name: record.name, seconds })
     }
 }
 
@@ -106,8 +110,10 @@ impl Bill {
         self.headings().join(",") + "\n" + &String::from_iter(self.cells().map(line))
     }
 
-    fn add(&mut self, Charge { account, user, name, ended, seconds }: Charge) {
-        if self.since.is_some_and(|since| ended < since) || self.until.is_some_and(|until| ended >= until) {
+    fn add(&mut self, Charge { account, user, name, mut seconds }: Charge) {
+        let period = self.since.unwrap_or(f64::MIN)..self.until.unwrap_or(f64::MAX);
+        seconds.retain(|(at, _)| period.contains(at));
+        if seconds.is_empty() {
             return;
         }
         let payer = match self.by {
@@ -115,12 +121,12 @@ impl Bill {
             Grouping::User => user,
             Grouping::Name => name,
         };
-        let (sum, (cpu_seconds, gpu_seconds)) =
-            (self.rows.entry(payer).or_default(), seconds.unwrap_or_default());
+        let used = seconds.iter().filter_map(|&(_, used)| used).reduce(Seconds::plus);
+        let (sum, Seconds { cpu, gpu }) = (self.rows.entry(payer).or_default(), used.unwrap_or_default());
         sum.jobs += 1;
-        sum.cpu_seconds += cpu_seconds;
-        sum.gpu_seconds += gpu_seconds;
-        sum.unmetered_jobs += u64::from(seconds.is_none());
+        sum.cpu_seconds += cpu;
+        sum.gpu_seconds += gpu;
+        sum.unmetered_jobs += u64::from(used.is_none());
     }
 
     fn headings(&self) -> [String; 5] {
@@ -139,7 +145,7 @@ impl Bill {
 impl fmt::Display for Bill {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         if self.rows.is_empty() {
-            return f.write_str("The history has no job that ended in that time.");
+            return f.write_str("The history has nothing to bill in that time.");
         }
         let headings = self.headings().map(|it| it.to_uppercase().replace('_', " "));
         f.write_str(&table(headings.each_ref().map(String::as_str), self.cells()))

@@ -1,0 +1,107 @@
+//! The CPU and GPU seconds that a job is billed, and the hours in which they count. It is part of the stored format.
+//!
+//! Seconds count in the hour in which a head first saves them. So an hour that has passed never changes, and no second
+//! is in two bills, whether the job later ends, is taken for lost, or comes back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub const SECONDS_IN_AN_HOUR: u64 = 3600;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Metering {
+    /// The job's totals so far, for each hour in which they rose. An hour is named by its start, in seconds since 1970.
+    hours: BTreeMap<u64, Seconds>,
+    /// Each node's part, which lets the next head add new work to that of nodes that have died.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    nodes: BTreeMap<String, Seconds>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seconds {
+    pub cpu: f64,
+    pub gpu: f64,
+}
+
+impl Metering {
+    pub fn is_empty(&self) -> bool {
+        self.hours.is_empty()
+    }
+
+    /// Every figure is a running total, so merging the same ones twice changes nothing.
+    pub fn merge(&mut self, other: Self) {
+        other.hours.into_iter().for_each(|(hour, total)| self.hours.entry(hour).or_default().raise(total));
+        other.nodes.into_iter().for_each(|(node, total)| self.on_node_total(node, total));
+    }
+
+    pub fn on_node_total(&mut self, node: String, total: Seconds) {
+        self.nodes.entry(node).or_default().raise(total);
+    }
+
+    /// Counts what no hour has yet in the hour of `now`. The job has used at least `total`.
+    pub fn count(&mut self, mut total: Seconds, now: f64) {
+        total.raise(self.nodes.values().fold(Seconds::default(), |sum, &each| sum.plus(each)));
+        let mut counted = Seconds::default();
+        self.hours.values().for_each(|&each| counted.raise(each));
+        total.raise(counted);
+        if self.is_empty() || total != counted {
+            // The last head's clock may have been ahead of this one's.
+            let latest = self.hours.keys().next_back().copied().unwrap_or_default();
+            self.hours.insert(latest.max(now as u64 / SECONDS_IN_AN_HOUR * SECONDS_IN_AN_HOUR), total);
+        }
+    }
+
+    pub fn without_nodes(&self) -> Self {
+        Self { hours: self.hours.clone(), nodes: BTreeMap::new() }
+    }
+
+    /// What counts in each hour.
+    pub fn by_hour(&self) -> impl Iterator<Item = (u64, Seconds)> {
+        self.hours.iter().scan(Seconds::default(), |counted, (&hour, &total)| {
+            let before = *counted;
+            counted.raise(total);
+            Some((hour, Seconds { cpu: counted.cpu - before.cpu, gpu: counted.gpu - before.gpu }))
+        })
+    }
+}
+
+impl Seconds {
+    pub fn plus(self, other: Self) -> Self {
+        Self { cpu: self.cpu + other.cpu, gpu: self.gpu + other.gpu }
+    }
+
+    fn raise(&mut self, to: Self) {
+        *self = Self { cpu: self.cpu.max(to.cpu), gpu: self.gpu.max(to.gpu) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cpu(cpu: f64) -> Seconds {
+        Seconds { cpu, gpu: 0.0 }
+    }
+
+    #[test]
+    fn a_job_that_comes_back_adds_only_its_new_seconds_to_a_later_hour() {
+        let mut metering = Metering::default();
+        for (total, now) in [(1.0, 10.0), (5.0, 3599.0), (5.0, 3600.0), (2.0, 7200.0), (8.0, 11_000.0)] {
+            metering.count(cpu(total), now);
+        }
+        assert_eq!(Vec::from_iter(metering.by_hour()), [(0, cpu(5.0)), (10_800, cpu(3.0))]);
+    }
+
+    #[test]
+    fn a_new_head_adds_to_the_work_of_nodes_that_died_before_it() {
+        let (mut old, mut new) = (Metering::default(), Metering::default());
+        old.on_node_total("dead".into(), cpu(100.0));
+        old.on_node_total("alive".into(), cpu(1.0));
+        old.count(cpu(101.0), 0.0);
+        new.on_node_total("alive".into(), cpu(4.0));
+        new.merge(old);
+        new.count(cpu(101.0), 3600.0);
+        assert_eq!(Vec::from_iter(new.by_hour()), [(0, cpu(101.0)), (3600, cpu(3.0))]);
+    }
+}
