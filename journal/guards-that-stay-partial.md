@@ -25,7 +25,11 @@ A worker maps each data file that has been opened, verifies it once more, and ne
 `/proc/self/pagemap` after each task shows whether any was dropped. This does not see a bad page that is read and dropped again within one task, or anything where the page map cannot be read.
 
 That read was first made after every task. With a 90 MB file, an empty task then took 1,030 µs of its worker's CPU, against 90 µs with an empty file, in single runs on a busy machine. So above 1 MiB it is now made only
-if the worker itself has read from a disk, or has rested for twenty times as long as the last one took. A page that another process has read anew is so noticed late, and the row stays for that.
+if the worker itself has read from a disk, or has rested for twenty times as long as the last one took. A page that another process had read anew was so noticed late.
+
+The time no longer decides. Above 1 MiB, the page map is read whenever any process of the machine has read from a disk since the last reading, by `pgpgin` in `/proc/vmstat`. That is exact, since a page that has only left the cache
+misleads nobody, and the kernel counts a read before its bytes arrive. On a file system that is not on the machine's own disks, the map is always read. Reading the count took under 56 µs on 32 cores.
+On a machine that reads its disks all the time, each task again pays about 11 µs for each MB of data files that its worker has opened.
 
 ## Native code lists data that was not sent (callers-8)
 

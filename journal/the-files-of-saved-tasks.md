@@ -24,7 +24,7 @@ Only the chosen ones were built.
 | A file that several names write | Each name must find it as that name left it | Rejected. Tasks that keep a status file would all run again. |
 | | It must exist, have what was appended, and not have been rewritten by this launch | Chosen. A script that reads such a file between two names still gets the last one's contents. |
 | How to compare | A checksum of all of it | Rejected. Each output would be read twice more. |
-| | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed, unless it has also grown and has the same bytes at its old end. A second reader found that (resume-51), and the patch for it has not been run. |
+| | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed, unless it has also grown and has the same bytes at its old end. A second reader found that (resume-51), and version 5 mends it. |
 | A database | Read its header to recognise it | Rejected. Closing a file ends its process's locks on it, which would let two writers corrupt it. |
 | | Python's audit event for `sqlite3.connect` | Chosen. It need only exist and not have shrunk, so a table that the script drops is not seen. |
 | Inputs | Compare every file that a task reads | Rejected. A run is not a cache, and a feed that others write would cost the night. |
@@ -38,3 +38,15 @@ A task under a checkpoint that writes a file waits for one answer of the driver'
 A submitted script whose tasks write into its own folder has those names computed again in each launch, since each launch has a fresh folder.
 
 A function that prints to a report is called again, unless its own thread has sent a request. So one whose native library sends on a thread of its own, as a Kafka client does, repeats that request.
+
+## Version 5
+
+| Row | Cause | The rule now | Rejected |
+|---|---|---|---|
+| resume-51 | The last 64 KiB of a file stood for all of it. | A file that has grown is kept only if every byte that the tasks wrote or appended has its checksum. A large file that was written whole has none, and must keep its size and time. | A checksum of everything up to the end of each append, which is quadratic for a shared file. |
+| nights-53, a child | Nothing said that a task had left one. | A checkpoint's task that has submitted anything asks its node whether a child is unfinished. If so, a relaunch computes the name again. | Making the parent wait, which would hang on a child that is meant to outlast it. |
+| nights-53, an exit handler | Only the driver knew whether a worker had done its exit work, and the driver had died. | The name records the worker, which writes an empty file to the run once its handlers have succeeded. With no such file, the name is computed again. | Computing all such names again. After the commonest fault, the driver's death, the handlers do run, so that would double their rows. |
+| nights-55 | A task has the variables of the code behind its handles as they are at its call, and no digest had those. | They are inputs. The runtime's record of each handle says which they are. | Reading all the script's classes at each name, which is slow, and would compare classes that no task is given. |
+| resume-53 | In formats 1 and 2, a result that a function gave to a nested name counted by its value. Version 3 counted it by a name, so the two never agreed. | In such a run it still counts by its value. If the function around it has run its tasks again, a difference is no reason to refuse. | |
+
+A job with an exit handler that only tidies up now pays for that in a relaunch after a lost machine, as it does at `shutdown` (exits-42).

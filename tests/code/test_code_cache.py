@@ -133,6 +133,29 @@ def test_a_task_does_not_count_if_a_disk_has_changed_a_file_that_it_has_open(sit
         assert driver.read() == "right", driver.output()
 
 
+def test_a_task_does_not_count_if_another_process_has_read_a_large_files_bad_page(site):
+    """The test reads a disk itself, as the process that brings the page back would."""
+    (node,) = site.add_nodes(cpus=1)
+    site.write("home/job/desk/table.txt", "x" * (8 << 20))
+    opens_the_table = (
+        "report(run(lambda: len(open(os.path.dirname(desk.__file__) + '/table.txt').read(1))))\n"
+    )
+    driver = start_job(site, "module", opens_the_table + READS_AFTER_AN_EVICTION)
+    assert [driver.read(), driver.read()] == [1, "right"]
+    [path] = (node.folder / "tenure.code").rglob("word.txt")
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+        disk[:] = b"right"
+        driver.go_on()
+        assert driver.read() == ["right"] * 3
+        disk[:] = b"wrong"
+        with open(site.root / "home/job/desk/table.txt", "rb", 0) as other:
+            os.fsync(other.fileno())
+            os.posix_fadvise(other.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            other.read(1)
+        driver.go_on()
+        assert driver.read() == "right", driver.output()
+
+
 @pytest.mark.parametrize("way", ["module", "working_dir"])
 @pytest.mark.parametrize("damage", ["everything", "deleted file", "deleted cache"])
 def test_damage_between_two_tasks_of_one_worker_is_repaired(site, way, damage):

@@ -220,3 +220,36 @@ def test_a_run_resumes_after_a_launch_with_the_wrong_date_was_refused(night, tra
     if "2" in days:
         assert answer(night, DAY="2") == REFUSED
     assert answer(night, DAY="1") == "[1, 1]"
+
+
+BEHIND = {
+    "attribute": ("Market.day = env('DAY')", "tenure.checkpoint('market', lambda: tenure.put(Market()))"),
+    "new_attribute": (
+        "if env('DAY') == 'Tue': Quote.day = 'Tue'",
+        "tenure.checkpoint('market', lambda: tenure.put(Quote()))",
+    ),
+    "global": ("TODAY = env('DAY')", "tenure.checkpoint('market', tenure.remote(lambda: Clock()).remote)"),
+    "plain_handle": ("TODAY = env('DAY')", "tenure.put(Clock())"),
+}
+
+
+@pytest.mark.parametrize("function", ["day_of.remote", "lambda it: day_of.remote(it)"])
+@pytest.mark.parametrize("case", BEHIND)
+def test_a_name_follows_the_variables_that_the_code_behind_its_handles_mentions(night, case, function):
+    change, source = BEHIND[case]
+    night.write(f"""
+TODAY = "Mon"
+class Market:
+    day = "Mon"
+class Quote(Market):
+    pass
+class Clock:
+    day = property(lambda self: TODAY)
+day_of = tenure.remote(lambda it: trace.note("task") and it.day)
+init()
+market = {source}
+tenure.get(tenure.checkpoint("before", day_of.remote, market))
+{change}
+print(tenure.get(tenure.checkpoint("after", {function}, market)), trace.count("task"))
+""")
+    assert [night.succeed(DAY=it) for it in ("Mon", "Mon", "Tue")] == ["Mon 2", "Mon 2", "Tue 3"]

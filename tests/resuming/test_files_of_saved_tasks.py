@@ -51,6 +51,31 @@ tenure.get([first, tenure.checkpoint("d", export.remote, "d")]), tenure.get(batc
     assert [night.succeed(), night.succeed(), computed(night.address)] == ["a b c d", "a b c d", ["batch"]]
 
 
+def test_a_large_file_that_is_written_anew_and_longer_counts_as_changed(night):
+    night.write(f"""{START}
+export = tenure.remote(lambda: (OUT / "a").write_bytes(b"a" + bytes(100_000)))
+(OUT / "a").write_bytes(bytes(200_000))
+init()
+tenure.get(tenure.checkpoint("a", export.remote))
+print((OUT / "a").read_bytes()[:1])
+""")
+    assert [night.succeed(), night.succeed()] == ["b'a'"] * 2
+
+
+def test_all_that_a_names_tasks_have_appended_must_be_there(night):
+    night.write(f"""{START}
+@tenure.remote
+def add(first, *_):
+    with open(OUT / "rows", "ab") as file:
+        file.write(first + bytes(100_000))
+(OUT / "rows").write_bytes(bytes(300_000) if env("CLEAR") else b"")
+init()
+tenure.get(tenure.checkpoint("rows", lambda: add.remote(b"", add.remote(b"a"))))
+print((OUT / "rows").read_bytes().count(b"a"))
+""")
+    assert [night.succeed(), night.succeed(CLEAR="1")] == ["1", "1"]
+
+
 def test_an_outer_name_answers_for_the_files_of_those_inside_it(night):
     night.write(f"""{START}
 export = tenure.remote(lambda: (OUT / "a").write_text("a"))

@@ -207,3 +207,43 @@ def test_a_value_with_an_orderly_set_or_a_global_that_it_only_reads_is_saved(nig
         print(len(tenure.get(tenure.checkpoint("trade", book)).days))
     """)
     assert [night.succeed(), night.succeed()] == ["called\n500", "500"]
+
+
+HOLDER = """
+FX = {"EUR": 1}
+class Trade:
+    def __init__(self):
+        self.fx = FX
+    def shocked_price(self):
+        FX["EUR"] += 1
+        return self.fx["EUR"]
+def bumped():
+    FX["EUR"] += 1
+    return Trade()
+"""
+
+
+def test_a_value_is_saved_though_its_task_has_changed_the_part_of_a_module_that_it_holds(night):
+    (night.folder / "holder.py").write_text(HOLDER)
+    night.write("""
+import holder
+init()
+print(tenure.get(tenure.checkpoint("trade", tenure.remote(holder.bumped).remote)).fx)
+""")
+    first = night.start()
+    assert first.succeed() == "{'EUR': 2}\n" and "not saved" not in first.stderr
+
+
+def test_a_shock_to_a_module_reaches_the_loaded_trade_that_holds_it(night):
+    (night.folder / "holder.py").write_text(HOLDER)
+    night.write("""
+import holder
+init()
+trade = tenure.checkpoint("trade", tenure.remote(lambda: holder.Trade()).remote)
+print(tenure.get(tenure.remote(lambda it: it.shocked_price()).remote(trade)))
+""")
+    assert night.succeed() == "2"
+    assert night.succeed() == "2"
+
+
+OPEN_CASES = {"test_a_shock_to_a_module_reaches_the_loaded_trade_that_holds_it": "names-52"}

@@ -95,7 +95,8 @@ def late():
 if DAY == "Tue":
     (OUT / "go").touch()
 name("parent", tenure.remote(lambda: bool(late.remote())).remote)
-time.sleep(DAY == "Tue")
+while DAY == "Tue" and tenure.get_runtime_context().loaded == 0 and not FILE.exists():
+    time.sleep(0.05)
 print(DAY == "Mon" or FILE.exists())
 """,
     "a_function_inserts_rows": """
@@ -165,9 +166,7 @@ OPEN_CASES = {
         ("a_later_task_overwrites_what_the_script_reads", "nights-51"),
         ("a_worker_keeps_an_input", "nights-52"),
         ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
-        ("a_task_leaves_a_child", "nights-53"),
         ("a_function_inserts_rows", "nights-54"),
-        ("a_class_behind_a_handle_differs", "nights-55"),
         ("results_come_in_another_order", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
         ("a_function_returns_the_name_that_it_is_given", "nights-59"),

@@ -44,6 +44,16 @@ def test_a_name_that_format_2_loaded_whatever_its_function_did_is_still_loaded(t
     assert computed(copy / case) == []
 
 
+@pytest.mark.parametrize("case", ["fixed", "random"])
+def test_a_nested_name_of_format_2_is_not_refused_for_a_result_of_the_function_around_it(tmp_path, case):
+    copy = shutil.copytree(SAMPLES / "format-2-nested", tmp_path / "sample")
+    argv = [sys.executable, copy / "script.txt"]
+    value = Program(argv, tmp_path / "first", CASE=case).succeed()
+    assert case == "random" or {"inner", "later"}.isdisjoint(computed(copy / case))
+    assert Program(argv, tmp_path / "second", CASE=case).succeed() == value
+    assert {"inner", "later"}.isdisjoint(computed(copy / case))
+
+
 def documents(*patterns):
     return [it for pattern in patterns for it in documents_in(SAMPLES, pattern)]
 
@@ -64,7 +74,8 @@ def test_each_field_of_format_3_is_used_in_its_sample():
     }
     assert {it.kind for it in entries} == {"", "put", "record"}
     assert {name for it in segments for name, value in it.items() if value} == {*vars(Segment())} - {
-        "outputs"
+        "outputs",
+        "version",
     }
     assert any("\0" in it.name for it in entries)
     pickles = b"".join(it.read_bytes() for it in SAMPLES.glob("format-3/run/*/values/*"))

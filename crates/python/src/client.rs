@@ -526,6 +526,15 @@ impl Client {
         is_hinted(py, self.open_session()?, Hint::HasNoBacklog(task.owner.node))
     }
 
+    /// Whether a task that the running one has submitted has yet to finish.
+    fn has_unfinished_children(&self, py: Python<'_>) -> PyResult<bool> {
+        if !self.activity.has_submitted() {
+            return Ok(false);
+        }
+        let reply = self.open_session()?.channel.ask(py, None, Request::HasChildren)?;
+        Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
+    }
+
     /// Whether the result of this name was lately heard to be freed. It takes no hold.
     fn is_freed(&self, py: Python<'_>, name: &[u8]) -> PyResult<bool> {
         is_hinted(py, self.open_session()?, Hint::IsFreed(handle::parse_name(name)?))

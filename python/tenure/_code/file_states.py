@@ -3,7 +3,8 @@
 import contextlib
 import os
 import stat
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 from tenure._native import checksum
 
@@ -18,50 +19,75 @@ SQLite database, in which anybody may go on working.
 READ = "read"
 """The task has only read it. The driver puts in the checksum of the whole file."""
 
-_END_BYTES = 1 << 16
+_SMALL_BYTES = 1 << 16
+"""A larger file that was written whole is not read again. It must keep its size and its time."""
+_PIECE_BYTES = 1 << 24
+
+Part = tuple[int, int, str]
+"""Where some bytes start and stop, and their checksum."""
 
 
 class FileState(NamedTuple):
     kind: str
     size: int
     modified_ns: int
-    end: str
-    """The checksum of its last 64 KiB, if it has been read."""
+    parts: Sequence[Part]
+    """All that was written or appended. It is empty if that has not been read."""
+
+    @classmethod
+    def from_json(cls, stored: Sequence[Any]) -> "FileState":
+        """Version 4 has one checksum: that of a file which was read, or of the last 64 KiB of any other."""
+        kind, size, modified_ns, parts = stored
+        if isinstance(parts, str):
+            start = 0 if kind == READ else max(size - _SMALL_BYTES, 0)
+            parts = [(start, size, parts)] if parts and (kind == APPENDED or not start) else []
+        return cls(kind, size, modified_ns, list(map(tuple, parts)))
+
+    def after(self, earlier: "FileState | None") -> "FileState":
+        """The tasks of one name may each append to a file, and report that in any order."""
+        if earlier is None or self.kind != APPENDED or earlier.kind != APPENDED:
+            return self
+        latest = max(earlier, self, key=lambda it: it.modified_ns)
+        return latest._replace(parts=[*earlier.parts, *self.parts])
 
     def may_replace(self, earlier: "FileState") -> bool:
         """Whether the file may have lost what it had then."""
-        is_same = self.kind == WRITTEN and self.size == earlier.size <= _END_BYTES and self.end == earlier.end
-        return self.kind in (WRITTEN, UPDATED) and not is_same
+        is_same = self.kind == WRITTEN and self.size == earlier.size and self.parts == earlier.parts
+        return self.kind in (WRITTEN, UPDATED) and not (is_same and self.size <= _SMALL_BYTES)
+
+    def is_untouched_at(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            return ((status := os.stat(path)).st_size, status.st_mtime_ns) == (self.size, self.modified_ns)
+        return False
 
     def is_kept_at(self, path: str) -> bool:
-        """Whether the file is still there. It may have grown."""
+        """Whether the file still has all those bytes. It may have grown."""
         with contextlib.suppress(OSError):
-            if (status := os.stat(path)).st_size < self.size:
+            if os.path.getsize(path) < self.size:
                 return False
-            is_open_ended = self.kind == CONTAINER or (self.kind == APPENDED and not self.size)
-            if is_open_ended or (status.st_size, status.st_mtime_ns) == self[1:3]:
+            if self.kind == CONTAINER or self.is_untouched_at(path):
                 return True
-            # An equal end does not show that a large file which was written anew is the same.
-            may_be_kept = self.size <= _END_BYTES or status.st_size > self.size
-            return bool(self.end) and may_be_kept and _end_of(path, self.size) == self.end
+            return bool(self.parts) and all(it == _part_of(path, *it[:2]) for it in self.parts)
         return False
 
 
-def state_of(path: str, kind: str) -> FileState | None:
-    """`None` if it has gone, or is a device."""
+def state_of(path: str, kind: str, start: int = 0) -> FileState | None:
+    """`start` is where the appended bytes begin. `None` if the file has gone, or is a device."""
     with contextlib.suppress(OSError):
         if stat.S_ISDIR((status := os.stat(path)).st_mode):
-            return FileState(CONTAINER, 0, 0, "")
+            return FileState(CONTAINER, 0, 0, [])
         if stat.S_ISREG(status.st_mode):
-            is_read = kind in (WRITTEN, APPENDED) and os.access(path, os.R_OK)
-            return FileState(
-                kind, status.st_size, status.st_mtime_ns, _end_of(path, status.st_size * is_read)
-            )
+            size = status.st_size
+            is_read = kind == APPENDED or (kind == WRITTEN and 0 < size <= _SMALL_BYTES)
+            start = start if kind == APPENDED and start <= size else 0
+            parts = [_part_of(path, start, size)] if is_read and os.access(path, os.R_OK) else []
+            return FileState(kind, size, status.st_mtime_ns, parts)
     return None
 
 
-def _end_of(path: str, size: int) -> str:
-    if not size:
-        return ""
+def _part_of(path: str, start: int, stop: int) -> Part:
+    found = ""
     with open(path, "rb", 0) as file:
-        return checksum(os.pread(file.fileno(), min(size, _END_BYTES), max(size - _END_BYTES, 0)))[:16]
+        for at in range(start, stop, _PIECE_BYTES):
+            found = checksum(found.encode() + os.pread(file.fileno(), min(stop - at, _PIECE_BYTES), at))[:16]
+    return start, stop, found

@@ -8,7 +8,7 @@ so are the saved values that stem from it.
 import functools
 import threading
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, cast
 
 from tenure._api.results import get
@@ -20,6 +20,7 @@ from tenure._resume.digests import Bundle, Digest, Digester, Handle, Mark, Marke
 from tenure._resume.live_digests import Marker
 from tenure._resume.readings import Readings
 from tenure._resume.variables import Variables
+from tenure._script_globals import puts
 from tenure.exceptions import ResumeError, TaskError, TenureError
 
 NOT_READY = Digest("", unread="a handle whose result was not ready")
@@ -29,8 +30,9 @@ _MOST_REMEMBERED = 10_000
 
 
 class Marks:
-    def __init__(self, root: str) -> None:
-        self.root = root
+    def __init__(self, root: str, names_stages: bool = True) -> None:
+        """In a run that began in format 1 or 2, the other results of a function count by their values."""
+        self.root, self._names_stages = root, names_stages
         self._digest = _as_task(functools.partial(_digest_of, root, None))
         self._outcome = _as_task(functools.partial(outcome_of, root))
         self._named: dict[Hashable, tuple[str, Mark]] = {}
@@ -39,6 +41,8 @@ class Marks:
 
     def name(self, handle: Handle, name: str, verdict: ObjectRef[Digest] | None) -> None:
         """A handle that was known before stays what it was in a launch that skips this name's call."""
+        if "\0" in name and not self._names_stages:
+            return
         was_known = (key := key_of(handle)) in self._named or key in self._plain
         self._named[key] = name, Digest(name, is_unstable=was_known) if verdict is None else verdict
 
@@ -58,15 +62,17 @@ class Marks:
             return handle.marked
         if not (key := key_of(handle)):
             return Marked(Digest("empty batch"))
+        parts = handle._parts if isinstance(handle, Batch) else [handle]
+        behind = frozenset(puts.variables_behind(map(hash, parts)) if puts.are_records_kept() else ())
         if (named := self._named.get(key)) is not None:
-            return Marked(named[1], frozenset(named[:1]))
+            return Marked(named[1], frozenset(named[:1]), behind)
         with self._lock:
             if (mark := self._plain.pop(key, None)) is None:
                 mark = self._submit(handle)
             self._plain[key] = mark
             if len(self._plain) > _MOST_REMEMBERED:
                 del self._plain[next(iter(self._plain))]
-        return Marked(mark)
+        return Marked(mark, behind=behind)
 
     def _submit(self, handle: Handle) -> ObjectRef[Digest]:
         if isinstance(handle, Batch):
@@ -80,7 +86,11 @@ def merge(each: Sequence[Marked]) -> Marked:
         return each[0]
     known = [it.mark for it in each if isinstance(it.mark, Digest)]
     mark = combine(*known) if len(known) == len(each) else _combining.remote(*(it.mark for it in each))
-    return Marked(mark, frozenset[str]().union(*(it.sources for it in each)))
+    return Marked(mark, frozenset[str]().union(*(it.sources for it in each)), behind_all(each))
+
+
+def behind_all(each: Iterable[Marked]) -> frozenset[str | type]:
+    return frozenset[str | type]().union(*(it.behind for it in each))
 
 
 def compare(

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, NamedTuple
 
+from tenure._code.file_states import FileState
 from tenure._resume import documents, values
 from tenure._resume.documents import DamagedError
 from tenure._resume.run import Claim
@@ -26,8 +27,8 @@ Items = tuple[int, int, int]
 Written = tuple[str, int]
 """The checksum of what a function has written, and the last launch in which that differed, or 0."""
 
-Files = dict[str, Any]
-"""By path, the fields of a `FileState`, or `None` for a file that a task has removed."""
+Files = dict[str, FileState | None]
+"""By path. A file that a task has removed has `None`."""
 
 Stored = dict[str, Any]
 """Digests, as JSON has them."""
@@ -141,6 +142,7 @@ class Segment:
     """By name and path. See `rewrites`."""
     outputs: dict[str, Files] = dataclasses.field(default_factory=dict)
     """By name, what its tasks have left. See `outputs`."""
+    version: int = documents.VERSION
 
     def count(self) -> int:
         return sum(_is_the_scripts(it.name) for file in self.files for it in file.entries)
@@ -157,13 +159,19 @@ class Segment:
         self.late_inputs |= later.late_inputs
         self.age_s = max(self.age_s, later.age_s)
         self.is_refused |= later.is_refused
-        _add_files(self.writes, later.writes)
-        _add_files(self.outputs, later.outputs)
+        _add_writes(self.writes, later.writes)
+        add_outputs(self.outputs, later.outputs)
 
 
-def _add_files(files: dict[Any, Files], later: dict[Any, Files]) -> None:
+def _add_writes(writes: dict[str, dict[str, Written]], later: dict[str, dict[str, Written]]) -> None:
     for name, paths in later.items():
-        files.setdefault(name, {}).update(paths)
+        writes.setdefault(name, {}).update(paths)
+
+
+def add_outputs(outputs: dict[Any, Files], later: dict[Any, Files]) -> None:
+    for name, paths in later.items():
+        files = outputs.setdefault(name, {})
+        files |= {path: it and it.after(files.get(path)) for path, it in paths.items()}
 
 
 def _is_the_scripts(name: str) -> bool:
@@ -202,6 +210,7 @@ class Index:
         self.ran_s: list[float] = []
         """By segment, for how long all launches together had run."""
         self._ages_s: dict[str, float] = {}
+        self.versions = set[int]()
         self.has_format_1 = self.has_old_formats = False
         self.old_imports = set[str]()
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
@@ -225,9 +234,9 @@ class Index:
         wanted = [(folder, number) for folder, count in counts for number in range(count)]
         readers = ThreadPoolExecutor(_READERS)
         try:
-            for at, (segment, version) in enumerate(readers.map(self._segment, wanted)):
+            for at, segment in enumerate(readers.map(self._segment, wanted)):
                 folder, number = wanted[at]
-                self._enter(segment, Stamp(at, folder, version))
+                self._enter(segment, Stamp(at, folder, segment.version))
                 self.common_inputs |= segment.common_inputs
                 self.manifest |= segment.manifest
                 self.segments[folder] = number + 1
@@ -260,8 +269,9 @@ class Index:
             self._note_generation(unsaved)
             self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
         self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
-        _add_files(self.writes, segment.writes)
-        _add_files(self.outputs, {(stamp.launch, name): it for name, it in segment.outputs.items()})
+        _add_writes(self.writes, segment.writes)
+        add_outputs(self.outputs, {(stamp.launch, name): it for name, it in segment.outputs.items()})
+        self.versions.add(stamp.version)
         self.has_format_1 |= stamp.version == 1
         self.has_old_formats |= stamp.version < 3
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
@@ -273,8 +283,7 @@ class Index:
         if record.generation > self.generations.get(record.name, 0):
             self.generations[record.name] = record.generation
 
-    def _segment(self, place: tuple[str, int]) -> tuple[Segment, int]:
-        """Also returns the version of its format."""
+    def _segment(self, place: tuple[str, int]) -> Segment:
         try:
             fields = self._document(segment_path(*place))
         except DamagedError as error:
@@ -288,7 +297,13 @@ class Index:
         files = [File(path, classes, list(map(entry_of, rows))) for path, classes, rows in fields["files"]]
         unsaved = [Unsaved(*it[:4]) for it in fields.get("unsaved", ())]
         fields.pop("read_tallies", None)
-        return Segment(**fields | {"files": files, "unsaved": unsaved}), version
+        outputs = {
+            name: {path: it and FileState.from_json(it) for path, it in paths.items()}
+            for name, paths in fields.get("outputs", {}).items()
+        }
+        return Segment(
+            **{"version": version} | fields | {"files": files, "unsaved": unsaved, "outputs": outputs}
+        )
 
     def _document(self, path: str) -> Any:
         try:

@@ -14,11 +14,22 @@ from typing import Any, NamedTuple
 from tenure import _state
 from tenure._inspection import declarations, modules
 from tenure._native import ObjectRef, checksum
-from tenure._resume.digests import Digest, Digester, Digests, Marked, combine, global_generators
+from tenure._resume.digests import (
+    Digest,
+    Digester,
+    Digests,
+    Marked,
+    OnlyInWorkers,
+    combine,
+    global_generators,
+    joined,
+)
 from tenure._resume.generators import digests_of
+from tenure._resume.handles import behind_all
 from tenure._resume.live_digests import LiveDigester, Marker
 from tenure._resume.readings import LiveReadings, Reading, Readings
 from tenure._resume.variables import Variables
+from tenure._script_globals import puts
 from tenure._state import surroundings
 from tenure._state.surroundings import library_values
 
@@ -28,6 +39,12 @@ ARGUMENT, GENERATOR, CODE, HANDLES = "argument ", "state of ", ".<code>", "handl
 """The names of inputs that are no variables, or how those start or end."""
 DRAWS = "draws from "
 """Starts the input that stands for a local variable which cannot be read."""
+BEHIND, BEHIND_TASKS = "behind its handles: ", "behind its tasks' handles: "
+"""These start the variables that the code in a handle's value may mention, before the call and in a stage.
+
+A task has them as they are at its call. Only a loaded value shows which code it has, so the first launch has
+more of them, and only those that both launches have are compared.
+"""
 
 ARGUMENTS, FUNCTION = "the arguments", "function"
 
@@ -106,6 +123,7 @@ class InputReader:
         self._unsent: dict[str, tuple[object, Digest]] = {}
         self._late_modules: tuple[str, ...] = ()
         """Those that calls have imported, each with a dot. They were first read after such a call."""
+        self._behind: dict[frozenset[str | type], Variables] = {}
         self._let_go_at = 0.0
 
     def read(
@@ -131,11 +149,13 @@ class InputReader:
         generators |= {f"{ARGUMENT}{at}": it for at, it in enumerate(digester.generators)}
         marks = _marks_of(context, arguments) if has_marks else {}
         pending = {}
-        for name, (mark, _) in marks.items():
+        for name, (mark, *_) in marks.items():
             if isinstance(mark, Digest):
                 own[HANDLES + name] = mark
             else:
                 pending[HANDLES + name] = mark
+        behind = self.behind(behind_all(marks.values())) if marks else {}
+        own |= {BEHIND + name: it for name, it in behind.items() if name not in context.variables.digests}
         sources = [it.sources for it in marks.values() if it.sources]
         return Reach(
             Inputs(key, common, own, pending),
@@ -151,6 +171,22 @@ class InputReader:
     def variables_of(self, definitions: list[Any]) -> Variables:
         with self._lock:
             return Variables(definitions, self._readings)
+
+    def behind(self, mentioned: frozenset[str | type]) -> Digests:
+        """Those of the script's globals and classes that are given, with all that they lead to."""
+        if not mentioned:
+            return {}
+        if (variables := self._behind.get(mentioned)) is None or not variables.are_unchanged():
+            mentioning = puts.function_that_mentions([it for it in mentioned if isinstance(it, str)])
+            definitions = [mentioning, *sorted((it for it in mentioned if isinstance(it, type)), key=repr)]
+            variables = self.variables_of([*map(OnlyInWorkers, definitions), *definitions])
+            self._behind[mentioned] = variables
+        values = {name: "" for name, (_, it) in variables.places.items() if it is modules.ABSENT}
+        values |= {name: it.value for name, it in variables.of_script().items()}
+        for own in (f"{it.__module__}.{it.__qualname__}" for it in variables.classes):
+            # It shows an attribute that only one launch has.
+            values[own] = joined(sorted(it for it in variables.digests if it.rpartition(".")[0] == own))
+        return {name: Digest(it, is_unstable=True) for name, it in values.items()}
 
     def state(self) -> State:
         with self._lock:
@@ -175,6 +211,7 @@ class InputReader:
         if time.monotonic() >= self._let_go_at:
             with self._lock:
                 self._last, self._state, self._let_go_at = None, None, time.monotonic() + _LET_GO_S
+                self._behind = {}
                 self._readings.drop_unused()
 
     def _context(self, function: object, definitions: list[Any]) -> _Context:

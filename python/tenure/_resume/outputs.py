@@ -1,7 +1,8 @@
 """What each name's tasks have left outside their results. Workers report it before those results are ready.
 
 A relaunch does not run a saved task. So **a saved value stands only while its tasks' files are still there**,
-whoever has removed or replaced them, and only if those tasks have looked up no actor.
+whoever has removed or replaced them, and only if those tasks have left no work in the launch that died: in an
+actor, in a child that had yet to finish, or in a worker that has not done its exit work.
 
 A file that several names have written is as the last of those left it, and that one may have been lost before
 it could report. Such a file counts as lost only if it is missing, lacks what was appended, or has been
@@ -17,6 +18,7 @@ import functools
 import os
 import re
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -25,15 +27,23 @@ from tenure._code import folders
 from tenure._code.file_states import APPENDED, CONTAINER, READ, FileState, state_of
 from tenure._native import Client, file_checksum
 from tenure._resume.digests import with_root, without_root
-from tenure._resume.index import Files, Found, Index
+from tenure._resume.index import Files, Found, Index, add_outputs
+from tenure._resume.values import Folder
 
 _OF_THE_CALL, _READ_PREFIX = "\0call", "read "
+_UNSAVED_WORK = {
+    runs.ACTOR: "its tasks have looked up an actor, whose state is not saved",
+    runs.CHILD: "one of its tasks has returned while a child of that task was unfinished",
+}
+_EXIT_WORK_S = 5.0
+"""For so long after this launch's start, the workers of the last one may still be running their handlers."""
 
 
 class Outputs:
-    def __init__(self, client: Client, index: Index, root: str, began: float) -> None:
+    def __init__(self, client: Client, index: Index, folder: Folder, root: str, began: float) -> None:
         """`began` is the start of this launch, in seconds since 1970."""
         self._client, self._index, self._root, self._began = client, index, root, began
+        self._folder, self._receipts = folder, dict[str, set[str]]()
         self._names: list[tuple[str, ...]] = [()]
         """By the number that tasks carry, a name with those that it is nested in."""
         self._lock = threading.Lock()
@@ -55,26 +65,27 @@ class Outputs:
         finally:
             self._client.work_for(outer)
 
-    def note(self, number: int, files: list[tuple[str, str | None, Any]], effects: list[str]) -> float:
+    def note(self, number: int, files: list[tuple[str, str | None, Any]], effects: list[str]) -> runs.Answer:
         """A file that the driver cannot see is some node's own, and is not expected to last.
 
-        Returns the start of this launch, since a task need not report that it has read an older file.
+        The answer has the start of this launch, since a task need not report that it has read an older file.
         """
-        seen: Files = {runs.ACTOR: None} if runs.ACTOR in effects else {}
-        for path, folder, state in files:
-            if state is None or folders.is_same(os.path.dirname(path), folder):
+        seen: Files = {it: None for it in effects if it != runs.ELSEWHERE}
+        for path, folder, stored in files:
+            if (state := stored and FileState.from_json(stored)) is None or folders.is_same(
+                os.path.dirname(path), folder
+            ):
                 key = without_root(path, self._root)
-                if state is None or state[0] != READ:
+                if state is None or state.kind != READ:
                     self._written[key] = seen[key] = state
                 elif key not in self._written and self._is_new(path):
                     # `reruns` answers for the files that names have written.
-                    seen[_READ_PREFIX + key] = FileState(*state)._replace(end=_checksum_of(path, *state[1:3]))
+                    seen[_READ_PREFIX + key] = _with_checksum(path, state)
         with self._lock:
             if effects or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
                 self.writers.update(self._names[number])
-            for name in self._names[number] if seen else ():
-                self._new.setdefault(name, {}).update(seen)
-        return self._began
+            add_outputs(self._new, dict.fromkeys(self._names[number] if seen else (), seen))
+        return self._began, self._folder.address, _receipts_of(self._folder.path)
 
     def note_places(self, name: str, paths: set[str]) -> None:
         """The name's function has only written files, made these folders, and removed these paths."""
@@ -101,22 +112,24 @@ class Outputs:
         name = saved[0].entry.name.rpartition("\0")[0] or saved[0].entry.name
         for launch in {it.stamp.launch for it in saved}:
             for key, state in self._index.outputs.get((launch, name), {}).items():
-                if key == runs.ACTOR:
-                    return "its tasks have looked up an actor, whose state is not saved"
-                if key.startswith(_READ_PREFIX):
-                    if self._is_rewritten(
-                        path := with_root(key.removeprefix(_READ_PREFIX), self._root), state[3]
-                    ):
-                        return f"its tasks have read {path}, to which this launch has given other contents"
-                elif state is not None and not self._is_kept(key, FileState(*state)):
-                    return f"its tasks have written {with_root(key, self._root)}, which has changed or gone"
+                if key in _UNSAVED_WORK:
+                    return _UNSAVED_WORK[key]
+                if key.startswith(runs.EXIT_WORK) and not self._has_receipt(launch, key):
+                    return "the worker of one of its tasks was lost before it had run the job's exit handlers"
+                if state is None:
+                    continue
+                path = with_root(key.removeprefix(_READ_PREFIX), self._root)
+                if state.kind == READ and self._is_rewritten(path, state):
+                    return f"its tasks have read {path}, to which this launch has given other contents"
+                if state.kind != READ and not self._is_kept(key, state):
+                    return f"its tasks have written {path}, which has changed or gone"
         return None
 
     def rewritten_by(self, name: str) -> str | None:
         """A file that its tasks wrote in an earlier launch, and may now have given other contents."""
         for launch in self._index.segments:
             for key, then in self._index.outputs.get((launch, name), {}).items():
-                if then and (now := self._written.get(key)) and FileState(*now).may_replace(FileState(*then)):
+                if then and (now := self._written.get(key)) and now.may_replace(then):
                     return key
         return None
 
@@ -125,9 +138,16 @@ class Outputs:
             return os.path.getctime(path) >= self._began
         return False
 
-    def _is_rewritten(self, path: str, then: str) -> bool:
+    def _has_receipt(self, launch: str, key: str) -> bool:
+        worker, found = key.removeprefix(runs.EXIT_WORK), self._receipts.get(launch)
+        while found is None or (worker not in found and time.time() < self._began + _EXIT_WORK_S):
+            time.sleep(0 if found is None else 0.1)
+            found = self._receipts[launch] = set(self._folder.open().names(_receipts_of(launch)))
+        return worker in found
+
+    def _is_rewritten(self, path: str, then: FileState) -> bool:
         now = state_of(path, READ) if self._is_new(path) else None
-        return now is not None and not (then and _checksum_of(path, now.size, now.modified_ns) == then)
+        return now is not None and not (then.parts and _with_checksum(path, now).parts == then.parts)
 
     def _is_kept(self, key: str, state: FileState) -> bool:
         path, records = with_root(key, self._root), self._records[key]
@@ -144,7 +164,8 @@ class Outputs:
             it for _, it in records if it is not None
         ]
         if all(it.kind in (APPENDED, CONTAINER) for it in states):
-            return max(states, key=lambda it: it.size).is_kept_at(path)
+            last = max(states, key=lambda it: it.size)
+            return last.is_untouched_at(path) or all(it.is_kept_at(path) for it in states)
         with contextlib.suppress(OSError):
             return os.path.getmtime(path) < self._began or key in self._written
         return False
@@ -156,8 +177,18 @@ class Outputs:
         for (launch, name), files in self._index.outputs.items():
             is_saved = any(it.stamp.launch == launch for it in self._index.latest(name))
             for key, state in () if name.endswith(_OF_THE_CALL) else files.items():
-                latest[key][name] = is_saved, state and FileState(*state)
+                latest[key][name] = is_saved, state
         return {key: list(it.values()) for key, it in latest.items()}
+
+
+def _receipts_of(launch: str) -> str:
+    """They are empty files among the values, and so are deleted with those."""
+    return f"{launch}/values"
+
+
+def _with_checksum(path: str, state: FileState) -> FileState:
+    found = _checksum_of(path, state.size, state.modified_ns)
+    return state._replace(parts=[(0, state.size, found)] if found else [])
 
 
 @functools.lru_cache(maxsize=4096)

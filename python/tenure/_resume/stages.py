@@ -67,7 +67,7 @@ class Stages:
         With a `refusal` no task runs, and that is raised in its place.
         """
         self._refusal = refusal
-        self._tools, self._name, self.is_vouched_for = tools, name, is_vouched_for
+        self.tools, self._name, self.is_vouched_for = tools, name, is_vouched_for
         self._computation = ""
         """That of the last stage, which is part of the next one's digest."""
         self._unsaved: list[Value] = []
@@ -78,15 +78,15 @@ class Stages:
 
     def may_load(self) -> bool:
         """A call of an old format runs the tasks that it waits for, and its result may stand all the same."""
-        saved = self._tools.index.latest(self._name)
+        saved = self.tools.index.latest(self._name)
         is_old = bool(saved) and saved[0].entry.old is not None
-        return is_old or (self._name in self._tools.index.called_names and not self.has_run_tasks)
+        return is_old or (self._name in self.tools.index.called_names and not self.has_run_tasks)
 
     def settle_early(self, stage: Stage) -> None:
         self.settle(stage, None)
         if time.monotonic() > self._weighed_at + _WEIGHING_S and self._unsaved:
             parts = [part for it in self._unsaved for part in _parts_of(it.handle).values()]
-            places = self._tools.client.whereabouts(parts)
+            places = self.tools.client.whereabouts(parts)
             self._is_too_large |= sum(it[1] for it in places if it) > _MOST_HELD_BYTES
             self._weighed_at = time.monotonic() + len(parts) / 10_000
         if self._is_too_large:
@@ -95,11 +95,11 @@ class Stages:
     def settle(self, stage: Stage, result: Handle | None) -> Value | None:
         """Returns the value of the function's result, if that is among the stage's."""
         digest = stage.digest._replace(value=joined([self._computation, stage.digest.value]))
-        inputs = NO_INPUTS.with_mark(TASKS, Marked(digest)).with_mark(TASK_HANDLES, stage.outside)
+        inputs = NO_INPUTS._replace(own=stage.behind | {TASKS: digest}).with_mark(TASK_HANDLES, stage.outside)
         names = [self._name if it.handle is result else self._name_of(it) for it in stage.kept]
         self.has_tasks |= stage.has_tasks
         self.unread = self.unread or digest.unread
-        saved = [self._tools.index.latest(it) for it in names]
+        saved = [self.tools.index.latest(it) for it in names]
         values = None
         if stage.group is not None and any(saved) and not any(it and it[0].entry.old for it in saved):
             try:
@@ -126,16 +126,16 @@ class Stages:
         inputs = NO_INPUTS.with_mark(TASKS, Marked(digest)).with_mark(TASK_HANDLES, outside)
         self.unread = self.unread or digest.unread
         is_same = False
-        if (saved := self._tools.index.intact(self._name)) and is_whole(saved):
-            comparer, sources = self._tools.comparer, [outside.sources] if outside else []
+        if (saved := self.tools.index.intact(self._name)) and is_whole(saved):
+            comparer, sources = self.tools.comparer, [outside.sources] if outside else []
             is_same = comparer.has_same_tasks(saved[0], digest, outside) and not (
-                self._tools.reruns.changed_among(sources, {it.stamp for it in saved})
+                self.tools.reruns.changed_among(sources, {it.stamp for it in saved})
             )
         return Value(self._name, result, inputs, self._computation, is_same)
 
     def drop(self, stage: Stage) -> None:
         if stage.group is not None and stage.has_tasks:
-            self._tools.client.replace(stage.group, [])
+            self.tools.client.replace(stage.group, [])
 
     def start(self, stage: Stage) -> None:
         if self._refusal and stage.has_tasks:
@@ -143,13 +143,13 @@ class Stages:
             raise self._refusal
         self.has_run_tasks |= stage.has_tasks
         if stage.group is not None:
-            self._tools.client.wake(stage.group)
+            self.tools.client.wake(stage.group)
         for it in stage.batches:
             it._submit_all()
 
     def replace(self, stage: Stage, saved: list[list[Found]]) -> list[Container[range]]:
         """Gives the kept handles these saved values. Returns the parts that each batch has got from them."""
-        loader, tasks = self._tools.loader, dict[int, dict[int, Found]]()
+        loader, tasks = self.tools.loader, dict[int, dict[int, Found]]()
         assert stage.group is not None
         for kept, found in zip(stage.kept, saved, strict=True):
             if isinstance(kept.handle, ObjectRef):
@@ -159,7 +159,7 @@ class Stages:
             (it.handle, loader.dormant(stage.group, tasks[number], it.returns))
             for number, it in originals.items()
         ]
-        if stage.has_tasks and not self._tools.client.replace(stage.group, pairs):
+        if stage.has_tasks and not self.tools.client.replace(stage.group, pairs):
             raise OutdatedError("another thread has used one of its handles before its function returned")
         loaded: list[Container[range]] = []
         for kept, found in zip(stage.kept, saved, strict=True):
@@ -187,7 +187,7 @@ class Stages:
         sources: list[frozenset[str]] | None = None,
     ) -> None:
         """Has the new results saved. They replace all that the name had, unless they complete it."""
-        tools, name = self._tools, value.name
+        tools, name = self.tools, value.name
         if not value.is_loaded:
             saved, parts = tools.index.latest(name), _parts_of(value.handle)
             is_damaged = len(tools.index.intact(name)) < len(saved)  # Later names may stem from those parts.
@@ -210,22 +210,24 @@ class Stages:
         return "{}\0{}.{}".format(self._name, *kept.position)
 
     def _check(self, stage: Stage, digest: Digest, saved: list[list[Found]]) -> None:
-        index, comparer, is_vouched_for = self._tools.index, self._tools.comparer, self.is_vouched_for
+        index, comparer, is_vouched_for = self.tools.index, self.tools.comparer, self.is_vouched_for
         if digest.unread and not is_vouched_for:
             raise OutdatedError(f"its tasks are given {digest.unread}, which cannot be compared")
         if len({it[0].entry.computation for it in saved if it}) > 1 or not all(saved):
             raise OutdatedError("not all the results that its function keeps or waits for were saved")
         if not is_vouched_for and not comparer.has_same_tasks(saved[0][0], digest, stage.outside):
             raise OutdatedError("its function has not submitted the same tasks as before")
+        if (variable := comparer.differing_among(saved[0][0], stage.behind)) is not None:
+            raise OutdatedError(f"its tasks are given a handle whose code mentions {variable}, which differs")
         for kept, found in zip(stage.kept, saved, strict=True):
             intact = index.intact(found[0].entry.name)
             is_batch = isinstance(kept.handle, Batch) and stage.may_be_completed
             if not (is_whole(intact) or (intact and is_batch)) or not _fits(kept, found[0]):
                 raise OutdatedError("not all the results that its function keeps or waits for were saved")
-            self._tools.check(intact, [stage.outside.sources] if stage.outside else [])
+            self.tools.check(intact, [stage.outside.sources] if stage.outside else [])
 
     def _load(self, stage: Stage, names: list[str], saved: list[list[Found]], inputs: Inputs) -> list[Value]:
-        intact = [self._tools.index.intact(it) for it in names]
+        intact = [self.tools.index.intact(it) for it in names]
         loaded = self.replace(stage, intact)
         self._computation = saved[0][0].entry.computation
         self.has_run_tasks |= not all(map(is_whole, intact))

@@ -23,7 +23,8 @@ from tenure._api.remote import TaskFunction
 from tenure._batches.batch import Batch
 from tenure._native import Client, ObjectRef
 from tenure._resume import effects, handles, long_lists, set_orders
-from tenure._resume.digests import Digest, Digester, Handle, Marked, joined
+from tenure._resume.digests import Digest, Digester, Digests, Handle, Marked, joined
+from tenure._resume.inputs import BEHIND_TASKS
 from tenure._resume.task_inputs import TaskInputs, Used
 
 T = TypeVar("T")
@@ -50,6 +51,8 @@ class Stage(NamedTuple):
     digest: Digest
     outside: Marked | None
     """It stands for the handles that its tasks are given and that the call has not made."""
+    behind: Digests
+    """The variables that the code behind those may mention, each as it was at every such submission."""
     kept: list[Kept]
     group: int | None
     """That of its tasks, if they are dormant."""
@@ -112,6 +115,7 @@ class Recorder:
     def _begin_stage(self) -> None:
         self._values, self._codes, self._unread = list[str](), list[str](), ""
         self._outside: dict[Hashable, tuple[int, Marked]] = {}
+        self._behind: Digests = {}
         self._has_tasks = self._has_task_read_a_batch = False
 
     def run(self, function: Callable[[], T]) -> T:
@@ -225,7 +229,9 @@ class Recorder:
         batches = _batches_among(ending.values())
         outside = handles.merge([it for _, it in self._outside.values()]) if self._outside else None
         digest = Digest(joined(self._values), joined(self._codes), unread=self._unread)
-        stage = Stage(digest, outside, kept, self._group, batches, self._has_tasks, is_separable)
+        stage = Stage(
+            digest, outside, self._behind, kept, self._group, batches, self._has_tasks, is_separable
+        )
         self._open = {number: it for number, it in self._open.items() if number not in ending}
         self._begin_stage()
         self._has_tasks = bool(self._open)
@@ -298,7 +304,12 @@ class Recorder:
                 len(self._outside),
                 marked or self._unrecorded(lambda: self._marks.of([handle])),
             )
-        return self._outside[key][0]
+        number, marked = self._outside[key]
+        if marked.behind:
+            for name, it in self._unrecorded(lambda: self._task_inputs.behind(marked.behind)).items():
+                earlier = self._behind.get(BEHIND_TASKS + name, Digest(""))
+                self._behind[BEHIND_TASKS + name] = Digest(joined([earlier.value, it.value]))
+        return number
 
     def _open_submission_of(self, handle: object) -> _Submission | None:
         position = self.position_of(handle)

@@ -30,6 +30,7 @@ class _Read(NamedTuple):
 class TaskInputs:
     def __init__(self, reader: InputReader, root: str, despite: Container[str]) -> None:
         self._reader, self._root, self._despite = reader, root, despite
+        self.behind = reader.behind
         self._of_tasks: dict[int, tuple[object, _Read, object]] = {}
         """Each with the template that the runtime would replace if any of it had changed."""
         self._of_definitions: dict[tuple[int, ...], _Read] = {}

@@ -125,6 +125,8 @@ class Script:
         self.namespace, self.briefing, self.is_for_a_pool = namespace, briefing, is_for_a_pool
         self.names = set[str]()
         """The globals that the function mentions, whether or not its caller had them."""
+        self.only_stores_values = False
+        """Whether its function is one with which a saved run writes or compares values."""
         self.own_keys: dict[int, str] = {}
         """See `keys.note_own`."""
         self.lock = threading.RLock()

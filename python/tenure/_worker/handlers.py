@@ -43,6 +43,7 @@ class _Ending:
     """Whether the worker is ending before its job."""
     is_cutting_task_short: bool = False
     """A library's handler might then wait for what that task has started, or for a lock that it holds."""
+    has_failed: bool = False
 
 
 ending = _Ending()
@@ -256,5 +257,6 @@ def _running(repeat: Repeat | None, is_the_jobs: bool) -> Iterator[None]:
 
 
 def report(error: BaseException) -> None:
+    ending.has_failed = True
     text = without_arguments("".join(traceback.format_exception(error)))[-_LONGEST_REPORT:]
     Exiting.report_failure(_client, text.encode("utf-8", "backslashreplace").decode().strip())

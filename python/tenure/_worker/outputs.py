@@ -32,6 +32,8 @@ checkpoint = 0
 _began, _connections = 0.0, 0
 _written: dict[str, str] = {}
 """The kind of each file."""
+_old_sizes: dict[str, int] = {}
+"""Those of the files to which the task appends, as it first opened them."""
 _touched: set[str] = set()
 """Those that have been written only if their times say so."""
 _removed: set[str] = set()
@@ -42,6 +44,8 @@ _launch_began = 0.0
 _effects: set[str] = set()
 _databases: set[str] = set()
 """Those that any task has opened, since a connection may outlast its task."""
+_receipt: tuple[str, str] | None = None
+"""The run's address, and the path there that tells a later launch that this worker's exit work was done."""
 
 
 def begin(number: int) -> None:
@@ -50,12 +54,16 @@ def begin(number: int) -> None:
     NativeFiles.note_writes(bool(number))
     NativeFiles.note_reads(bool(number))
     checkpoint, _began, _connections = number, time.time() - _TICK_S, NativeFiles.count_connections()
-    for table in _written, _touched, _removed, _read, _effects:
+    for table in _written, _old_sizes, _touched, _removed, _read, _effects:
         table.clear()
 
 
-def report(client: Client) -> None:
-    global _launch_began
+def report(client: Client, has_exit_work: bool) -> None:
+    global _launch_began, _receipt
+    if client.has_unfinished_children():
+        _effects.add(runs.CHILD)
+    if has_exit_work:
+        _effects.add(runs.EXIT_WORK + client.worker_id)
     _touched.update(NativeFiles.note_writes(True))
     _read.update(NativeFiles.note_reads(True))
     if NativeFiles.count_connections() != _connections:
@@ -66,11 +74,25 @@ def report(client: Client) -> None:
     kinds |= {it: CONTAINER if it in _databases else UPDATED for it in _newer_files(_touched, _began)}
     kinds |= _written
     states: dict[str, FileState | None] = dict.fromkeys(filter(_is_an_output, _removed.copy()))
-    states |= {it: state for it in filter(_is_an_output, kinds) if (state := state_of(it, kinds[it]))}
+    for path in filter(_is_an_output, kinds):
+        if state := state_of(path, kinds[path], _old_sizes.get(path, 0)):
+            states[path] = state
     files = [(path, folders.identity(os.path.dirname(path)), it) for path, it in states.items()]
     for at in range(0, len(files) or bool(_effects), _FILES_PER_QUESTION):
         some = files[at : at + _FILES_PER_QUESTION]
-        _launch_began = questions.ask(client, "outputs", checkpoint, some, sorted(_effects)) or 0.0
+        if answer := questions.ask(client, "outputs", checkpoint, some, sorted(_effects)):
+            _launch_began, address, folder = answer
+            _receipt = (address, f"{folder}/{client.worker_id}") if has_exit_work else _receipt
+
+
+def write_receipt() -> None:
+    """The worker's exit work is done. It tells the storage, since the driver may have died."""
+    if _receipt is not None:
+        from tenure._storage import open_address
+
+        with contextlib.suppress(OSError):  # Its names are then computed again.
+            if (storage := open_address(_receipt[0])).names(_receipt[1].partition("/")[0]):
+                storage.write(_receipt[1], b"")
 
 
 def _newer_files(paths: set[str], since: float) -> Iterator[str]:
@@ -99,17 +121,20 @@ def _note_change(path: str, event: str) -> None:
         _removed.add(path)
     if event in _KINDS and _written.get(path) != WRITTEN:
         _written[path] = _KINDS[event]
+        if event == "append" and path not in _old_sizes:
+            _old_sizes[path] = before.size if (before := state_of(path, UPDATED)) else 0
     elif event == "update":
         _touched.add(path)
 
 
 def _note_event(event: str, args: tuple[Any, ...]) -> None:
-    """A command may write the files that it names."""
+    """A command may read or write the files that it names."""
     if checkpoint and _is_the_tasks_doing():
         _effects.add(runs.ELSEWHERE)
         for word in commands.words_of(event, args) if event in commands.EVENTS else ():
             with contextlib.suppress(OSError, ValueError):
-                _touched.add(os.path.realpath(word))
+                _touched.add(path := os.path.realpath(word))
+                _read.add(path)
 
 
 def _note_reading(_event: str, args: tuple[Any, ...]) -> None:

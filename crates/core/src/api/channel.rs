@@ -143,6 +143,8 @@ pub enum Request {
     CountCpus(RequestId),
     /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
     Hint(RequestId, Hint),
+    /// Answered at once by a `Waited`, which has one index if a task that the worker's attempt has submitted has yet to finish.
+    HasChildren(RequestId),
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
     Obstacle(RequestId, Vec<ResultId>),
     Stream(crate::StreamRequest),

@@ -10,13 +10,12 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Instant;
-use std::{io, mem, ptr};
+use std::{fs, io, mem, ptr};
 
 const PAGE_MAP: &str = "/proc/self/pagemap";
 const LEAST_ROOM_BYTES: usize = 1 << 20;
-/// Reading the page map of 90 MB takes as long as 25 empty tasks, so it may take only a twentieth of the time.
-const REST_FOR_EACH_CHECK: u32 = 20;
+/// The file systems that fill a page only from one of the machine's disks: ext4, XFS, Btrfs, overlays and tmpfs.
+const ON_OWN_DISKS: [u32; 5] = [0xef53, 0x5846_5342, 0x9123_683e, 0x794c_7630, 0x0102_1994];
 /// A process may have 65,530 mappings, and its tasks need some.
 const MOST_FILES: usize = 30_000;
 
@@ -30,8 +29,9 @@ pub struct ResidentFiles {
     /// Those of the files that are mapped, or that have been since the last loss.
     names: BTreeSet<OsString>,
     has_moved: bool,
-    /// Until then a large page map is read again only if this process has read more blocks from a disk than these.
-    rest: Option<(Instant, libc::c_long)>,
+    has_remote_file: bool,
+    /// How much the machine had read from its disks when every page was last found to be there.
+    kib_read_when_whole: Option<u64>,
 }
 
 impl ResidentFiles {
@@ -53,6 +53,7 @@ impl ResidentFiles {
         let flags = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_POPULATE;
         map(self.start + self.used_bytes, bytes, libc::PROT_READ, flags, File::open(path)?.as_raw_fd())?;
         self.used_bytes += bytes;
+        self.has_remote_file |= !ON_OWN_DISKS.contains(&(rustix::fs::statfs(path)?.f_type as u32));
         self.inodes.insert((status.dev(), status.ino()));
         self.names.extend(path.file_name().map(OsString::from));
         Ok(false)
@@ -68,15 +69,18 @@ impl ResidentFiles {
         mem::take(&mut self.names)
     }
 
+    /// The page map of 90 MB takes as long to read as 25 empty tasks. It can wait while no disk has been read, since a
+    /// page that has only left the cache has misled nobody.
     fn is_whole(&mut self) -> io::Result<bool> {
-        let (began, blocks) = (Instant::now(), blocks_read());
-        if self.used_bytes > LEAST_ROOM_BYTES && self.rest.is_some_and(|it| began < it.0 && blocks == it.1) {
+        let may_wait = self.used_bytes > LEAST_ROOM_BYTES && !self.has_remote_file;
+        let kib_read = may_wait.then(kib_read_from_disks).flatten();
+        if kib_read.is_some() && kib_read == self.kib_read_when_whole {
             return Ok(true);
         }
         let mut entries = vec![0; self.used_bytes / page_bytes() * 8];
         File::open(PAGE_MAP)?.read_exact_at(&mut entries, (self.start / page_bytes() * 8) as u64)?;
         let is_whole = entries.as_chunks().0.iter().all(|it| u64::from_ne_bytes(*it) >> 63 == 1);
-        self.rest = Some((began + began.elapsed() * REST_FOR_EACH_CHECK, blocks));
+        self.kib_read_when_whole = kib_read.filter(|_| is_whole);
         Ok(is_whole)
     }
 
@@ -100,13 +104,10 @@ fn map(address: usize, bytes: usize, access: i32, flags: i32, file: i32) -> io::
     }
 }
 
-fn blocks_read() -> libc::c_long {
-    // SAFETY: zeros are a valid `rusage`, which outlives the call.
-    unsafe {
-        let mut usage: libc::rusage = mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
-        usage.ru_inblock
-    }
+/// By all processes. The kernel counts a read as it begins. A sandbox that keeps no count shows 0.
+fn kib_read_from_disks() -> Option<u64> {
+    let counts = fs::read_to_string("/proc/vmstat").ok()?;
+    counts.lines().find_map(|it| it.strip_prefix("pgpgin "))?.parse().ok().filter(|&it| it > 0)
 }
 
 fn page_bytes() -> usize {
