@@ -2,7 +2,7 @@
 
     python reference_data.py --nodes 8 --cpus 4
     python reference_data.py --constant               # The data is declared constant.
-    TENURE_WATCH_PAGES=0 python reference_data.py     # As on a kernel that cannot list written pages.
+    TENURE_WATCH_PAGES=0 python reference_data.py     # As in a container, where userfaultfd is forbidden.
 
 The least time is the CPU time of the tasks, divided by the CPUs. `first_call_s` is how long it takes,
 before that, until every worker has imported and checked the package. It prints one line of JSON.

@@ -8,13 +8,19 @@ from tenure._inspection.digests import footprints
 pytestmark = pytest.mark.by_version
 
 
-@pytest.fixture(params=["the kernel lists written pages", "every page is read"])
+WAYS = {
+    "the kernel lists written pages": "1",
+    "a keeper shares the pages": "fork",
+    "every page is read": "never",
+}
+
+
+@pytest.fixture(params=WAYS)
 def watches_pages(request, monkeypatch):
-    is_wanted = request.param.startswith("the kernel")
-    monkeypatch.setenv("TENURE_WATCH_PAGES", str(int(is_wanted)))
-    if is_wanted and not _native.Parts.can_watch_pages():
+    monkeypatch.setenv("TENURE_WATCH_PAGES", setting := WAYS[request.param])
+    if setting != "never" and not _native.Parts.can_watch_pages():
         pytest.skip("this kernel does not list written pages")
-    return is_wanted
+    return setting != "never"
 
 
 DATA = """

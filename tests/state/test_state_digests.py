@@ -460,7 +460,7 @@ def test_a_busy_machine_causes_no_warning_of_a_small_variable(monkeypatch):
 
 
 def test_a_slow_check_warns_once_and_names_the_variable(monkeypatch):
-    monkeypatch.setenv("TENURE_WATCH_PAGES", "0")
+    monkeypatch.setenv("TENURE_WATCH_PAGES", "never")
     monkeypatch.setattr(slow_checks, "_has_warned", False)
     source = "import numpy; SMALL = [1]; HISTORY = numpy.zeros(1 << 20); HISTORY.flags.writeable = False"
     with warnings.catch_warnings(record=True, action="always") as caught:

@@ -27,12 +27,18 @@ def fuzz(python, *arguments, hash_seed=0):
 
 
 @pytest.mark.parametrize("first_seed", [0, 150])
-@pytest.mark.parametrize("watches_pages", ["0", "1"])
+@pytest.mark.parametrize("watches_pages", ["never", "1"])
 @pytest.mark.matrix
 def test_every_change_and_only_a_change_makes_a_difference(python, first_seed, watches_pages, monkeypatch):
     monkeypatch.setenv("TENURE_WATCH_PAGES", watches_pages)
     [real_changes] = fuzz(python, "changes", first_seed, 150)
     assert int(real_changes) > 1000
+
+
+def test_a_keeper_hides_no_change(monkeypatch):
+    monkeypatch.setenv("TENURE_WATCH_PAGES", "fork")
+    [real_changes] = fuzz(sys.executable, "changes", 300, 15)
+    assert int(real_changes) > 50
 
 
 def test_two_builds_of_one_graph_agree_under_different_hash_seeds(python):

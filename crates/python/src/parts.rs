@@ -19,7 +19,7 @@ use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 
 use self::layout::Layouts;
 pub use self::pages::{Look, stop_watching as stop_watching_pages};
-use self::scan::{Scan, Span};
+use self::scan::{Scan, Search, Span};
 
 /// The parts that some objects had: what the collector sees of each, and a dict's keys too.
 #[pyclass(module = "tenure._native")]
@@ -131,13 +131,12 @@ impl Parts {
     }
 
     pub fn changed_tags(&self, py: Python<'_>) -> Vec<usize> {
-        self.holders.iter().filter(|it| it.has_changed(py, &self.parts)).map(|it| it.tag).collect()
+        self.changed_holders(py).map(|it| it.tag).collect()
     }
 
     /// Each holder that has changed, with its tag, and the length and the parts that it had.
     fn changed(&self, py: Python<'_>) -> Vec<Former<'_>> {
-        let changed = self.holders.iter().filter(|it| it.has_changed(py, &self.parts));
-        changed
+        self.changed_holders(py)
             .map(|it| (it.tag, &it.object, it.length, self.parts[it.parts.clone()].iter().collect()))
             .collect()
     }
@@ -170,25 +169,46 @@ impl Parts {
     pub fn differ(&self, py: Python<'_>, look: &mut Look) -> bool {
         let mut scan = self.scan.lock();
         if let Some(scan) = scan.as_mut().filter(|it| !it.is_worn()) {
-            return scan.finds_a_change(look, |holder| self.holders[holder].has_changed(py, &self.parts));
+            return scan.search(look, &mut self.search(py, true)).is_break();
         }
         let have_changed = self.holders.iter().any(|it| it.has_changed(py, &self.parts));
         *scan = (!have_changed).then(|| Box::new(self.new_scan(py)));
         have_changed
     }
 
+    fn changed_holders(&self, py: Python<'_>) -> impl Iterator<Item = &Holder> {
+        let mut search = self.search(py, false);
+        let mut numbers: Vec<usize> = if let Some(scan) = &mut *self.scan.lock() {
+            _ = scan.search(&mut Look::default(), &mut search);
+            search.found.into_iter().map(|it| it as usize).collect()
+        } else {
+            (0..self.holders.len()).filter(|&it| (search.has_changed)(it)).collect()
+        };
+        numbers.sort_unstable();
+        numbers.into_iter().map(|it| &self.holders[it])
+    }
+
+    fn search(&self, py: Python<'_>, stops_at_the_first: bool) -> Search<impl Fn(usize) -> bool> {
+        let has_changed = move |holder: usize| self.holders[holder].has_changed(py, &self.parts);
+        Search { has_changed, stops_at_the_first, found: Default::default() }
+    }
+
     fn new_scan(&self, py: Python<'_>) -> Scan {
         let mut scan = Scan::new();
         for (at, holder) in self.holders.iter().enumerate() {
-            // SAFETY: `self` keeps the holder and its parts, and outlives the scan. `layout` gives the order.
-            let mut add = |span, hash, is_inside| unsafe { scan.add(at, span, hash, is_inside) };
             if let Some(memory) = &holder.memory {
-                memory.iter().for_each(|&(span, hash)| add(span, Some(hash), false));
+                // SAFETY: `self` keeps the holder and its parts, and outlives the scan. `layout` gives the order.
+                memory.iter().for_each(|&(span, hash)| unsafe { scan.add_span(at, span, Some(hash)) });
                 continue;
             }
             let object = holder.object.bind(py);
-            let list = |extent| {
-                Span::over(extent).for_each(|span| add(span, None, layout::is_inside(extent, object)))
+            // SAFETY: as above.
+            let list = |extent| unsafe {
+                if layout::is_inside(extent, object) {
+                    scan.add_words(at, extent);
+                } else {
+                    Span::over(extent).for_each(|span| scan.add_span(at, span, None));
+                }
             };
             if !Layouts::get(py).is_some_and(|it| it.extents_of(object, list)) {
                 scan.leave_out(at);

@@ -3,38 +3,54 @@
 //! Memory may also change for a harmless reason, as when a dict is given a value that it has already. So a difference here
 //! proves nothing, and the object itself is then asked. A large scan reads only the pages that have been written.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::{iter, mem, ptr, slice};
 
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layout::{Extent, WORD};
-use super::pages::{self, Look, PAGE_BYTES, Watch, Written};
+use super::pages::{self, Look, PAGE_BYTES, Watch, When, Written};
 
 /// Rough costs. They choose between two exact ways to check, so a wrong one only costs time.
+const WORD_NS: usize = 2;
+const SPAN_NS: usize = 10;
 const BYTES_PER_NS: usize = 16;
 const ASKING_A_HOLDER_NS: usize = 20;
 const ASKING_THE_KERNEL_NS: usize = 1000;
-const BEGINNING_A_WATCH_NS: usize = 1_000_000;
+const BEGINNING_A_WATCH_NS: usize = 500_000;
 /// Making a scan or a watch takes about as long as this many checks.
 const CHECKS_PER_PREPARATION: usize = 12;
 
-/// Memory within one page.
+/// So many words are compared with no branch, which lets the processor fetch them all at once.
+const WORDS_AT_ONCE: usize = 32;
+
+/// A word that no longer counts is pointed at this.
+static ZERO: u64 = 0;
+
+/// A word inside a holder. It lasts as long as the holder, so such words may be read in any order.
+#[derive(Clone, Copy)]
+struct Word {
+    address: usize,
+    known: u64,
+}
+
+impl Word {
+    #[inline]
+    fn difference(&self) -> u64 {
+        // SAFETY: see `Scan::add_words`.
+        self.known ^ unsafe { *ptr::with_exposed_provenance::<u64>(self.address) }
+    }
+}
+
+/// Memory within one page, which a change to its holder may free.
 #[derive(Clone, Copy)]
 pub struct Span {
     address: usize,
     /// The position of its words, or of its hash, among those that the scan knows.
     known: u32,
     bytes: u16,
-    kind: Kind,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    /// One word of the holder itself, which may be read in any order.
-    OwnWord,
-    Words,
-    Hashed,
+    is_hashed: bool,
 }
 
 impl Span {
@@ -42,7 +58,7 @@ impl Span {
         let end = address + bytes;
         iter::from_fn(move || {
             let bytes = (end - address).min(PAGE_BYTES - address % PAGE_BYTES);
-            let span = Self { address, known: 0, bytes: bytes as u16, kind: Kind::Words };
+            let span = Self { address, known: 0, bytes: bytes as u16, is_hashed: false };
             address += bytes;
             (bytes > 0).then_some(span)
         })
@@ -66,95 +82,129 @@ impl Span {
         }
     }
 
-    /// # Safety
-    /// As for `words`, up to the first difference.
-    #[inline]
-    unsafe fn has_words(&self, known: &[u64]) -> bool {
-        let (now, count) =
-            (ptr::with_exposed_provenance::<u64>(self.address), usize::from(self.bytes) / WORD);
-        let mut at = 0;
-        // SAFETY: the caller vouches for it.
-        while at < count && unsafe { *now.add(at) } == known[at] {
-            at += 1;
-        }
-        at == count
-    }
-
-    fn page(&self) -> usize {
-        self.address - self.address % PAGE_BYTES
-    }
-
     fn cost_ns(&self) -> usize {
-        1 + usize::from(self.bytes) / BYTES_PER_NS
+        SPAN_NS + usize::from(self.bytes) / BYTES_PER_NS
     }
 }
 
 /// Holders are known by their numbers.
 #[derive(Default)]
 pub struct Scan {
+    words: Vec<Word>,
+    word_holders: Vec<u32>,
     spans: Vec<Span>,
     /// The holder of each span. They are in order.
-    holders: Vec<u32>,
+    span_holders: Vec<u32>,
     known: Vec<u64>,
     /// The holders that it does not cover.
-    others: Vec<u32>,
+    others: FxHashSet<u32>,
     cost_ns: usize,
-    /// The time spent on reading all the spans.
+    /// The time spent on reading everything.
     spent_ns: usize,
     /// What the holders cost at each check that were once covered, and what they have cost in all.
     loss_ns: usize,
     lost_ns: usize,
-    is_watch_wanted: Option<bool>,
+    when_to_watch: When,
+    /// Whether the words have been put in the order of memory, which suits the prefetcher.
+    is_sorted: bool,
     pages: Option<Pages>,
-    sorted: Option<Sorted>,
-    /// How often it has read all the spans without `sorted`.
-    unsorted_count: usize,
-}
-
-/// The quickest form in which to read all the spans. Single words in the order of memory suit the prefetcher.
-struct Sorted {
-    words: Vec<(usize, u64)>,
-    other_spans: Vec<u32>,
 }
 
 struct Pages {
     watch: Watch,
-    /// The numbers of the watched spans, in the order of their pages.
+    /// Each page with words or spans, in order, and then one that marks the end.
+    index: Vec<Page>,
+    /// The numbers of the spans, in the order of their pages.
     by_page: Vec<u32>,
-    unwatched: Vec<u32>,
+    unwatched: Selection,
     /// The kernel's list as of the last check that found no change.
     version: u64,
-    /// The spans to read for as long as that list stays the same, in order.
-    due: Vec<u32>,
+    /// What is to be read for as long as that list stays the same.
+    due: Selection,
     reading_ns: usize,
+}
+
+/// A page's address, its first word, its first place in `by_page`, and the cost of all the pages before it.
+#[derive(Clone, Copy, Default)]
+struct Page {
+    address: usize,
+    words: usize,
+    spans: usize,
+    cost_ns: usize,
+}
+
+#[derive(Clone, Default)]
+struct Selection {
+    words: Vec<Range<usize>>,
+    /// In order.
+    spans: Vec<u32>,
+}
+
+impl Pages {
+    /// Returns the cost of reading what it has added.
+    fn select(&self, ranges: &[Range<usize>], selection: &mut Selection) -> usize {
+        let (page_from, mut cost_ns) = (|at| self.index[self.index.partition_point(|it| it.address < at)], 0);
+        for (first, end) in ranges.iter().map(|it| (page_from(it.start), page_from(it.end))) {
+            selection.words.extend(Some(first.words..end.words).filter(|it| !it.is_empty()));
+            selection.spans.extend(&self.by_page[first.spans..end.spans]);
+            cost_ns += end.cost_ns - first.cost_ns;
+        }
+        selection.spans.sort_unstable();
+        cost_ns
+    }
+}
+
+/// One check. Neither it nor `has_changed`, which asks a holder itself, may run Python code.
+pub struct Search<F> {
+    pub has_changed: F,
+    pub stops_at_the_first: bool,
+    pub found: FxHashSet<u32>,
+}
+
+impl<F: Fn(usize) -> bool> Search<F> {
+    /// Goes on with whether the holder has changed.
+    fn ask(&mut self, holder: u32) -> ControlFlow<(), bool> {
+        let has_changed = self.found.contains(&holder) || (self.has_changed)(holder as usize);
+        self.found.extend(has_changed.then_some(holder));
+        if has_changed && self.stops_at_the_first {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(has_changed)
+        }
+    }
 }
 
 impl Scan {
     pub fn new() -> Self {
-        Self { is_watch_wanted: pages::is_wanted(), ..Self::default() }
+        Self { when_to_watch: pages::when_wanted(), ..Self::default() }
     }
 
     /// # Safety
-    /// The memory is allocated whenever the holder's earlier spans are unchanged, for as long as the scan is used.
-    pub unsafe fn add(&mut self, holder: usize, span: Span, hash: Option<u64>, is_inside: bool) {
+    /// The memory consists of words, and is allocated for as long as the scan is used.
+    pub unsafe fn add_words(&mut self, holder: usize, Extent { address, bytes }: Extent) {
+        for address in (address..address + bytes).step_by(WORD) {
+            self.words.push(Word { address, known: Word { address, known: 0 }.difference() });
+            self.word_holders.push(holder as u32);
+            self.cost_ns += WORD_NS;
+        }
+    }
+
+    /// # Safety
+    /// The memory is allocated whenever the holder's words and earlier spans are unchanged, for as long as the scan is used.
+    pub unsafe fn add_span(&mut self, holder: usize, span: Span, hash: Option<u64>) {
         let known = u32::try_from(self.known.len()).expect("no process has 32 GB of references");
         match hash {
             Some(hash) => self.known.push(hash),
             // SAFETY: the caller vouches for it.
             None => self.known.extend_from_slice(unsafe { span.words() }),
         }
-        let kind = match hash {
-            Some(_) => Kind::Hashed,
-            None if is_inside && usize::from(span.bytes) == WORD => Kind::OwnWord,
-            None => Kind::Words,
-        };
-        self.spans.push(Span { known, kind, ..span });
-        self.holders.push(holder as u32);
+        self.spans.push(Span { known, is_hashed: hash.is_some(), ..span });
+        self.span_holders.push(holder as u32);
         self.cost_ns += span.cost_ns();
     }
 
     pub fn leave_out(&mut self, holder: usize) {
-        self.others.push(holder as u32);
+        self.others.insert(holder as u32);
     }
 
     pub fn uncovered_count(&self) -> usize {
@@ -170,130 +220,170 @@ impl Scan {
         self.lost_ns > BEGINNING_A_WATCH_NS + 4 * CHECKS_PER_PREPARATION * self.cost_ns
     }
 
-    /// `has_changed` asks a holder itself. Neither may run Python code.
-    pub fn finds_a_change(&mut self, look: &mut Look, has_changed: impl Fn(usize) -> bool) -> bool {
+    pub fn search(
+        &mut self,
+        look: &mut Look,
+        search: &mut Search<impl Fn(usize) -> bool>,
+    ) -> ControlFlow<()> {
         self.lost_ns += self.loss_ns;
-        if self.others.iter().any(|&it| has_changed(it as usize)) {
-            return true;
-        }
-        if self.pages.is_none() && self.should_watch() {
-            self.is_watch_wanted = Some(false);
-            self.pages = pages::are_available().then(|| self.begin_watch()).flatten();
-            *look = Look::default(); // What it has heard leaves out the new pages.
-        }
+        self.others.iter().try_for_each(|&it| search.ask(it).map_continue(drop))?;
+        self.prepare_if_due(look);
         if let Some(mut pages) = self.pages.take() {
-            let is_quicker = pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
-            let found = if is_quicker {
+            let is_quicker = look.has_listed || pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
+            let outcome = if is_quicker {
                 let written = pages.watch.written(look, pages.version, pages.reading_ns);
-                written.map(|it| self.read_written(&mut pages, it, &has_changed))
+                written.map(|it| self.read_written(&mut pages, it, search))
             } else {
-                Some(self.read_all(&has_changed))
+                Some(self.read_all(search))
             };
-            if let Some(found) = found {
+            if let Some(outcome) = outcome {
                 self.pages = Some(pages);
-                return found;
+                return outcome;
             }
         }
         self.spent_ns += self.cost_ns;
-        self.read_all(&has_changed)
+        self.read_all(search)
     }
 
-    fn read_all(&mut self, has_changed: &impl Fn(usize) -> bool) -> bool {
-        // SAFETY: the word lasts as long as its holder.
-        let is_same = |&(address, known): &(usize, u64)| unsafe { *ptr::with_exposed_provenance::<u64>(address) } == known;
-        if let Some(sorted) = self.sorted.take_if(|it| it.words.iter().all(is_same)) {
-            let has_found = self.read(sorted.other_spans.iter().map(|&it| it as usize), has_changed);
-            self.sorted = Some(sorted).filter(|_| self.unsorted_count > 0);
-            return has_found;
+    /// Most scans are used only a few times, so each step waits until reading has cost as much as the step will.
+    fn prepare_if_due(&mut self, look: &mut Look) {
+        let sorting_ns = CHECKS_PER_PREPARATION * (WORD_NS * self.words.len() + self.spans.len());
+        if !self.is_sorted && (self.spent_ns > sorting_ns || self.when_to_watch == When::Always) {
+            let mut words: Vec<_> = iter::zip(self.words.drain(..), self.word_holders.drain(..)).collect();
+            words.sort_by_key(|it| it.0.address);
+            (self.words, self.word_holders) = words.into_iter().unzip();
+            self.is_sorted = true;
         }
-        self.unsorted_count += 1;
-        if self.unsorted_count == CHECKS_PER_PREPARATION {
-            let own = self.spans.iter().filter(|it| it.kind == Kind::OwnWord);
-            let mut words: Vec<_> = own.map(|it| (it.address, self.known[it.known as usize])).collect();
-            words.sort_unstable();
-            let others = (0..).zip(&self.spans).filter(|it| it.1.kind != Kind::OwnWord);
-            self.sorted = Some(Sorted { words, other_spans: others.map(|it| it.0).collect() });
+        let has_paid =
+            self.cost_ns > ASKING_THE_KERNEL_NS && self.spent_ns > BEGINNING_A_WATCH_NS + sorting_ns;
+        if self.when_to_watch == When::Always || (self.when_to_watch == When::IfQuicker && has_paid) {
+            self.when_to_watch = When::Never;
+            self.pages = pages::are_available().then(|| self.begin_watch()).flatten();
+            *look = Look::default(); // What it has heard leaves out the new pages.
         }
-        self.read(0..self.spans.len(), has_changed)
     }
 
-    fn should_watch(&self) -> bool {
-        let has_paid = self.spent_ns > BEGINNING_A_WATCH_NS + CHECKS_PER_PREPARATION * self.spans.len();
-        self.is_watch_wanted.unwrap_or(has_paid && self.cost_ns > ASKING_THE_KERNEL_NS)
-    }
+    fn begin_watch(&mut self) -> Option<Pages> {
+        // Those that no longer count are out of order.
+        let words = iter::zip(self.words.drain(..), self.word_holders.drain(..));
+        let words: Vec<_> = words.filter(|it| !self.others.contains(&it.1)).collect();
+        (self.words, self.word_holders) = words.into_iter().unzip();
+        let mut by_page: Vec<u32> = (0..self.spans.len() as u32).collect();
+        by_page.sort_by_cached_key(|&it| self.spans[it as usize].address);
 
-    fn begin_watch(&self) -> Option<Pages> {
-        let span = |number: &u32| &self.spans[*number as usize];
-        let mut all: Vec<u32> = (0..self.spans.len() as u32).collect();
-        all.sort_by_cached_key(|it| span(it).page());
-        let (watch, ranges) = Watch::begin(all.iter().map(|it| span(it).page()))?;
-        let (by_page, unwatched) = all.into_iter().partition(|it| {
-            let range = ranges.get(ranges.partition_point(|range| range.end <= span(it).address));
-            range.is_some_and(|range| range.contains(&span(it).address))
-        });
-        Some(Pages { watch, by_page, unwatched, version: 0, due: Vec::new(), reading_ns: 0 })
+        let (mut index, mut next) = (Vec::new(), Page::default());
+        loop {
+            let span_at = |at: usize| by_page.get(at).map(|&it| &self.spans[it as usize]);
+            let starts =
+                [self.words.get(next.words).map(|it| it.address), span_at(next.spans).map(|it| it.address)];
+            let Some(start) = starts.into_iter().flatten().min() else { break };
+            next.address = start - start % PAGE_BYTES;
+            index.push(next);
+            let end = next.address + PAGE_BYTES;
+            while self.words.get(next.words).is_some_and(|it| it.address < end) {
+                (next.words, next.cost_ns) = (next.words + 1, next.cost_ns + WORD_NS);
+            }
+            while let Some(span) = span_at(next.spans).filter(|it| it.address < end) {
+                (next.spans, next.cost_ns) = (next.spans + 1, next.cost_ns + span.cost_ns());
+            }
+        }
+        index.push(Page { address: usize::MAX, ..next });
+
+        let costs: Vec<_> =
+            index.windows(2).map(|it| (it[0].address, it[1].cost_ns - it[0].cost_ns)).collect();
+        let (watch, rest) = Watch::begin(&costs, self.spent_ns)?;
+        let (mut unwatched, due) = Default::default();
+        let mut pages =
+            Pages { watch, index, by_page, unwatched: Selection::default(), version: 0, due, reading_ns: 0 };
+        pages.select(&rest, &mut unwatched);
+        pages.unwatched = unwatched;
+        Some(pages)
     }
 
     fn read_written(
         &mut self,
         pages: &mut Pages,
         written: Written,
-        has_changed: &impl Fn(usize) -> bool,
-    ) -> bool {
+        search: &mut Search<impl Fn(usize) -> bool>,
+    ) -> ControlFlow<()> {
         let Written::Others { version, now, meanwhile } = written else {
-            return self.read(pages.due.iter().map(|&it| it as usize), has_changed);
+            return self.read(&pages.due, search);
         };
-        let mut due = self.spans_in(&now, &pages.by_page);
-        let reading_ns = due.iter().map(|&it| self.spans[it as usize].cost_ns()).sum();
-        due.extend(&pages.unwatched);
-        due.sort_unstable();
-        let has_found = match meanwhile {
-            None => self.read(0..self.spans.len(), has_changed),
+        let mut due = pages.unwatched.clone();
+        let reading_ns = pages.select(&now, &mut due);
+        match meanwhile {
+            None => self.read_all(search)?,
+            Some(ranges) if ranges.is_empty() => self.read(&due, search)?,
             Some(ranges) => {
-                let mut suspects = self.spans_in(&ranges, &pages.by_page);
-                suspects.extend(&due);
-                suspects.sort_unstable();
-                self.read(suspects.into_iter().map(|it| it as usize), has_changed)
+                let mut suspects = due.clone();
+                pages.select(&ranges, &mut suspects);
+                self.read(&suspects, search)?;
             }
-        };
-        if !has_found {
+        }
+        if search.found.is_empty() {
             (pages.version, pages.due, pages.reading_ns) = (version, due, reading_ns);
         }
-        has_found
+        ControlFlow::Continue(())
     }
 
-    fn spans_in(&self, ranges: &[Range<usize>], by_page: &[u32]) -> Vec<u32> {
-        let before = |address| by_page.partition_point(|&it| self.spans[it as usize].page() < address);
-        ranges.iter().flat_map(|it| &by_page[before(it.start)..before(it.end)]).copied().collect()
+    fn read_all(&mut self, search: &mut Search<impl Fn(usize) -> bool>) -> ControlFlow<()> {
+        self.read_words(0..self.words.len(), search)?;
+        (0..self.spans.len()).try_for_each(|it| self.read_span(it, search))
     }
 
-    /// `numbers` are in order, and include every span that may have changed.
-    fn read(&mut self, numbers: impl Iterator<Item = usize>, has_changed: &impl Fn(usize) -> bool) -> bool {
-        for number in numbers {
-            let span = &self.spans[number];
-            let known = &self.known[span.known as usize..];
-            // SAFETY: its holder's earlier spans are unchanged, or else it has been emptied.
-            let is_same = unsafe {
-                if span.kind == Kind::Hashed { span.hash() == known[0] } else { span.has_words(known) }
-            };
-            if !is_same {
-                if has_changed(self.holders[number] as usize) {
-                    return true;
+    /// The selection has all that may have changed.
+    fn read(
+        &mut self,
+        selection: &Selection,
+        search: &mut Search<impl Fn(usize) -> bool>,
+    ) -> ControlFlow<()> {
+        selection.words.iter().try_for_each(|it| self.read_words(it.clone(), search))?;
+        selection.spans.iter().try_for_each(|&it| self.read_span(it as usize, search))
+    }
+
+    fn read_words(
+        &mut self,
+        numbers: Range<usize>,
+        search: &mut Search<impl Fn(usize) -> bool>,
+    ) -> ControlFlow<()> {
+        for first in numbers.clone().step_by(WORDS_AT_ONCE) {
+            let some = first..numbers.end.min(first + WORDS_AT_ONCE);
+            if self.words[some.clone()].iter().fold(0, |all, it| all | it.difference()) == 0 {
+                continue;
+            }
+            for number in some {
+                if self.words[number].difference() != 0 && !search.ask(self.word_holders[number])? {
+                    self.uncover(self.word_holders[number]);
+                    self.words[number] = Word { address: ptr::from_ref(&ZERO).expose_provenance(), known: 0 };
                 }
-                self.uncover(self.holders[number]);
             }
         }
-        false
+        ControlFlow::Continue(())
+    }
+
+    /// Its holder's words and earlier spans must have been read, unless their pages are unwritten.
+    #[inline]
+    fn read_span(&mut self, number: usize, search: &mut Search<impl Fn(usize) -> bool>) -> ControlFlow<()> {
+        let (span, holder) = (&self.spans[number], self.span_holders[number]);
+        if span.bytes == 0 || (!search.found.is_empty() && search.found.contains(&holder)) {
+            return ControlFlow::Continue(());
+        }
+        let known = &self.known[span.known as usize..];
+        // SAFETY: those are unchanged, or else the holder has been found changed, or its spans have been emptied.
+        let is_same =
+            unsafe { if span.is_hashed { span.hash() == known[0] } else { known.starts_with(span.words()) } };
+        if !is_same && !search.ask(holder)? {
+            self.uncover(holder);
+        }
+        ControlFlow::Continue(())
     }
 
     fn uncover(&mut self, holder: u32) {
-        let own =
-            self.holders.partition_point(|&it| it < holder)..self.holders.partition_point(|&it| it <= holder);
-        for span in &mut self.spans[own] {
-            self.loss_ns += ASKING_A_HOLDER_NS + usize::from(mem::take(&mut span.bytes)) / WORD;
-            span.kind = Kind::Words;
+        if self.others.insert(holder) {
+            let [first, end] =
+                [holder, holder + 1].map(|at| self.span_holders.partition_point(|&it| it < at));
+            let bytes = self.spans[first..end].iter_mut().map(|it| usize::from(mem::take(&mut it.bytes)));
+            self.loss_ns += ASKING_A_HOLDER_NS + bytes.sum::<usize>() / WORD;
         }
-        self.others.push(holder);
-        (self.sorted, self.unsorted_count) = (None, 0);
     }
 }

@@ -68,9 +68,9 @@ class Reader:
     def note_signs(self, signs: Signs) -> None:
         """While those hold, `has_changed` is false."""
         native = Signs()
-        native.add_parts(self._namespaces)
         may_warn = self._slow_checks > 0 and not Parts.can_watch_pages()
         if self._objects is not None and self._objects.note_signs(native) and not may_warn:
+            native.add_parts(self._namespaces)  # It comes last, since the kernel has then been asked.
             signs.include(native)
         else:
             signs.add_call(False, self.has_changed)
