@@ -108,6 +108,13 @@ pub struct Decoded<'py> {
     pub kwargs: Option<Bound<'py, PyDict>>,
 }
 
+/// Whether `decode` would run no Python code.
+pub fn are_inert(args: &[u8], inputs: &[Source]) -> bool {
+    let is_inert = |it: Arguments<'_>| !matches!(&it.rest, Rest::Inline(blob) if !value::is_inert(blob));
+    inputs.iter().all(|it| value::is_inert(it.bytes()))
+        && Arguments::read(args, inputs.len()).is_ok_and(is_inert)
+}
+
 /// Calls `before_inputs` once it has loaded the call's own arguments, and none of the values of its handles.
 pub fn decode<'py>(
     py: Python<'py>,

@@ -64,7 +64,7 @@ impl Twister {
     }
 
     /// Starts the stream that this seed stands for.
-    fn start(&mut self, seed: u64) {
+    pub fn start(&mut self, seed: u64) {
         let (position_at, first_word_at) = (self.position_at, self.first_word_at);
         let state = self.state();
         // The seed is mixed first, so that neighbouring seeds do not give shifted copies of one series.

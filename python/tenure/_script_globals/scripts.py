@@ -95,6 +95,7 @@ class ActorCall:
         """It loads its own arguments, and then the values of its handles."""
         self.changes: Mapping[str, Change] = {}
         self.refusal: tuple[str, str] | None = None
+        """It stands even if the method has caught it."""
         actor_call.set(self)
         running_calls.add(self)
 
@@ -104,14 +105,6 @@ class ActorCall:
 
     def end(self) -> None:
         running_calls.discard(self)
-
-    def on_loaded(self) -> None:
-        self.loaded_stages += 1
-
-    def confirm(self) -> None:
-        """A refusal stands even if the method has caught it."""
-        if self.refusal is not None:
-            raise StateError._about(*self.refusal)
 
 
 running_calls = set[ActorCall]()
@@ -222,6 +215,10 @@ class Script:
         self.is_loading_arguments = True
         if self._users:
             self._drop_unused()
+
+    def has_brought_globals(self) -> bool:
+        """Whether an earlier task's values have left any, which `leave` must look at each time."""
+        return bool(self._users)
 
     def become_an_actor(self) -> None:
         """What the constructor's arguments have brought is the actor's own, like the globals of its class."""

@@ -183,6 +183,12 @@ def end_task() -> None:
         taken.expire()
 
 
+def note_signs_of_task(signs: Signs) -> None:
+    """While those hold, `end_task` has nothing to do."""
+    if signs.add_variables(globals(), "_taken") != [None]:
+        signs.add_call(None, end_task)
+
+
 def _take() -> Snapshot:
     global _taken
     with _lock:

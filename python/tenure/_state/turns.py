@@ -16,6 +16,7 @@ from types import FrameType, ModuleType
 from typing import Any
 
 from tenure._inspection import history, modules, refusal
+from tenure._native import Signs
 from tenure.exceptions import StateError
 
 _POLL_S = 0.1
@@ -160,6 +161,11 @@ class taking:
 
 def is_taken() -> bool:
     return bool(_taken)
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, no turn is taken."""
+    signs.add_length(_taken, 0)
 
 
 def own() -> Turn | None:

@@ -9,6 +9,7 @@ import functools
 import sys
 from typing import Any
 
+from tenure._native import Signs
 from tenure._values import classes
 
 loading: list["Copy"] = []
@@ -55,10 +56,15 @@ def _load(generator: object) -> object:
 
 def begin_task() -> None:
     """An earlier task that raised was never confirmed. What it drew must not count against this one."""
-    global loading
-    loading = []
+    loading.clear()
     for each in _kept:
         each.note_state()
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, `begin_task` and `confirm_others` have nothing to do."""
+    for table in signs.add_variables(globals(), "loading", "_kept"):
+        signs.add_length(table, 0)
 
 
 def confirm_others(ignored_seeds: set[int]) -> None:

@@ -21,7 +21,7 @@ from tenure._api import session
 from tenure._connectors import worker_exit
 from tenure._inspection import declarations
 from tenure._inspection.digests.scope import peek
-from tenure._native import Client, Exiting, Worker
+from tenure._native import Client, Exiting, Signs, Worker
 from tenure._state.surroundings import file_guard
 from tenure._state.surroundings.file_guard import Repeat
 from tenure._values.task_errors import without_arguments
@@ -167,6 +167,13 @@ def has_any_of_the_jobs(counts_tidying: bool) -> bool:
     if any(counts_tidying or not it.only_tidies for it in due):
         return True
     return bool(_own_classes) and any(map(_has_instances, list(_own_classes.values())))
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, the job has none, unless a search is due."""
+    signs.add_length(sys.modules, _modules_at_search)
+    signs.add_length(_own.data, 0)  # type: ignore[attr-defined]
+    signs.add_length(_own_classes, 0)
 
 
 def _find_own_classes() -> None:

@@ -11,7 +11,7 @@ use tenure_core::{INLINE_BYTES, Request, StoreFull};
 
 use crate::session::{Session, Unsent};
 use crate::value::Encoded;
-use crate::worker::Subprocesses;
+use crate::worker::{Subprocesses, footprint};
 
 /// Waits for room, since a method that has changed its actor cannot make the value again.
 pub fn seal(
@@ -37,6 +37,7 @@ pub fn report_subprocesses(session: &Session) {
     // The lock lasts until this is posted, or another thread's answer could go first.
     let mut subprocesses = SUBPROCESSES.lock();
     if subprocesses.has_had_any() {
+        footprint::note_subprocess();
         session.channel.post(Request::HadSubprocess);
     }
 }

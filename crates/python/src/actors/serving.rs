@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
+use pyo3::{IntoPyObjectExt, intern};
 use smallvec::SmallVec;
 use tenure_codec::Method;
 use tenure_core::{
@@ -25,10 +25,13 @@ use crate::session::Unsent;
 use crate::streams::ItemSender;
 use crate::value::{self, Encoded, Source};
 use crate::worker::exit_work::{self, RunningCall};
-use crate::worker::{self, COLLECT_WITHIN};
+use crate::worker::{self, COLLECT_WITHIN, Step};
 
 /// A cancel that has been on its way for this long is seen before the call that it is for starts.
 const READ_EVERY: Duration = Duration::from_millis(1);
+
+/// `tenure._actors.handles.CHANGES`, a keyword that has done its work once it is loaded.
+const CHANGES: &str = "_tenure_changes";
 
 static IS_SERVING: AtomicBool = AtomicBool::new(false);
 
@@ -173,12 +176,12 @@ impl IncomingCall {
         Ok(PyString::intern(py, self.method()?.name))
     }
 
-    /// Loads the arguments, afresh for each try, and calls the function with them.
-    /// It calls `on_loaded` after the call's own arguments, and again after the values of its handles.
+    /// Loads the arguments, afresh for each try, and calls the function with them. It counts the attempt's
+    /// `loaded_stages`: one after the call's own arguments, and two after the values of its handles.
     fn start<'py>(
         &mut self,
         function: &Bound<'py, PyAny>,
-        on_loaded: &Bound<'py, PyAny>,
+        attempt: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         self.running.get_or_insert_with(RunningCall::begin);
         if !std::mem::replace(&mut self.has_started, true) {
@@ -197,16 +200,24 @@ impl IncomingCall {
             std::mem::take(inputs)
         };
         let session = &self.client.get().session;
-        let Decoded { args, kwargs } = arguments::decode(
-            function.py(),
-            session,
-            (&self.args, &Default::default()),
-            inputs,
-            None,
-            || on_loaded.call0().map(drop),
-        )?;
-        on_loaded.call0()?;
+        let py = function.py();
+        let note_loaded = |stages: u8| attempt.setattr(intern!(py, "loaded_stages"), stages);
+        let Decoded { args, kwargs } =
+            arguments::decode(py, session, (&self.args, &Default::default()), inputs, None, || {
+                note_loaded(1)
+            })?;
+        note_loaded(2)?;
+        if let Some(kwargs) = &kwargs {
+            kwargs.call_method1(intern!(py, "pop"), (intern!(py, CHANGES), py.None()))?;
+        }
         worker::call(function, &args, kwargs.as_ref())
+    }
+
+    /// Raises if an answer must not count.
+    #[staticmethod]
+    fn confirm(py: Python<'_>) -> PyResult<()> {
+        static CONFIRM: Step = Step::new("tenure._actors.checks", "confirm");
+        CONFIRM.run(py, false, ()).map(drop)
     }
 
     /// For one try of a generator, which then succeeds with `None`.
@@ -317,9 +328,10 @@ impl IncomingCall {
             worker::await_shutdown(py, Duration::ZERO, || ());
             let channel = &session.channel;
             channel.cork();
-            drop((self.inputs.take(), self.unfinished.take()));
+            drop(self.inputs.take());
             STARTED.fetch_sub(usize::from(self.has_started), Ordering::Relaxed);
             answers::report_subprocesses(session);
+            drop(self.unfinished.take());
             channel.post(Request::Actor(ActorRequest::Done(self.turn, ending)));
             py.detach(|| channel.flush_outcome());
         }

@@ -113,6 +113,13 @@ impl NativeFiles {
         texts(begin().listed.replace(BTreeSet::new()).unwrap_or_default())
     }
 
+    /// Whether `take_listings` or `measured_links_to` would return anything.
+    #[staticmethod]
+    fn has_notes() -> bool {
+        let watch = WATCH.lock();
+        watch.listed.as_ref().is_some_and(|it| !it.is_empty()) || !watch.measured.is_empty()
+    }
+
     /// How often a library has connected a socket, or sent on one.
     #[staticmethod]
     #[pyo3(signature = (*, on_this_thread = false))]

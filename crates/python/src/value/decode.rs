@@ -33,6 +33,18 @@ pub fn mentions_in(source: &Source) -> PyResult<Vec<Mention>> {
     Ok(Mention::rename_all(mentions, source.renames()))
 }
 
+/// Whether loading this value runs no Python code. A pickle can call only what it has looked up by one of these opcodes.
+pub fn is_inert(value: &[u8]) -> bool {
+    const STACK_GLOBAL: u8 = 0x93;
+    const EXTENSIONS: std::ops::RangeInclusive<u8> = 0x82..=0x84;
+    Parts::read(value).is_ok_and(|parts| match parts {
+        Parts::Pickle { pickle, .. } => {
+            !value[pickle].iter().any(|it| *it == STACK_GLOBAL || EXTENSIONS.contains(it))
+        }
+        _ => true,
+    })
+}
+
 pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {
     match Parts::read(source.bytes()).map_err(errors::malformed)? {
         Parts::Plain(value) => plain::to_python(py, value),

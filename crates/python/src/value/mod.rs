@@ -13,7 +13,7 @@ mod reach;
 mod sharing;
 mod source;
 
-pub use self::decode::{decode, handle_at, mentions_in, unpickle, unpickle_with};
+pub use self::decode::{decode, handle_at, is_inert, mentions_in, unpickle, unpickle_with};
 pub use self::encode::{Encoded, Pickled};
 pub use self::hashing::{digest, digest_array, digest_pickle, hash_pieces};
 pub use self::heap::resume_collecting;

@@ -64,6 +64,19 @@ pub fn finalize_libraries() {
 }
 
 /// It changes when a file is left open, and is far cheaper to find than a list of them.
-pub fn lowest_free_descriptor() -> Option<RawFd> {
-    eventfd(0, EventfdFlags::CLOEXEC).ok().map(|it| it.as_raw_fd())
+pub fn lowest_free_descriptor(expected: Option<RawFd>) -> Option<RawFd> {
+    expected
+        .filter(|it| is_lowest_free(*it))
+        .or_else(|| eventfd(0, EventfdFlags::CLOEXEC).ok().map(|it| it.as_raw_fd()))
+}
+
+/// To poll a few descriptors takes a fifth of the time that opening and closing one does. It may wrongly say no.
+fn is_lowest_free(descriptor: RawFd) -> bool {
+    const MOST_POLLED: usize = 48;
+    let mut all: [_; MOST_POLLED] =
+        std::array::from_fn(|fd| libc::pollfd { fd: fd as RawFd, events: 0, revents: 0 });
+    let Some(polled) = all.get_mut(..=descriptor as usize) else { return false };
+    // SAFETY: the call writes only to these entries. A closed descriptor is reported, and is no error.
+    let has_any = unsafe { libc::poll(polled.as_mut_ptr(), polled.len() as libc::nfds_t, 0) } > 0;
+    has_any && polled.iter().position(|it| it.revents == libc::POLLNVAL) == Some(descriptor as usize)
 }

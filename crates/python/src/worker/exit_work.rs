@@ -1,20 +1,26 @@
 //! The native half of `tenure._worker.exit_work`, which finishes what tasks have left in this process.
 
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyType;
 use tenure_core::{ExitReport, ExitWork, Request};
+use tenure_node::since_boot;
 
+use super::step::Step;
 use super::{audit, c_files, footprint, process};
 use crate::arguments::CHECKPOINT_OF_TASK;
 use crate::client::Client;
 
 const MODULE: &str = "tenure._worker.exit_work";
+
+/// Python searches for classes with finalizers once a second at most, and no sign shows when that is due.
+const OFFER_SEARCH_EVERY_MS: u64 = 50;
 
 static RUNNING_CALLS: AtomicUsize = AtomicUsize::new(0);
 
@@ -29,26 +35,37 @@ pub fn watch_outputs(py: Python<'_>, checkpoint: u32) -> PyResult<()> {
 
 /// Call it when a task's function has returned or raised. It raises if the task's threads do not end.
 pub fn await_threads(py: Python<'_>) -> PyResult<()> {
-    static AWAIT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    AWAIT.import(py, MODULE, "await_threads")?.call0().map(drop)
+    static AWAIT: Step = Step::new(MODULE, "await_threads");
+    AWAIT.run(py, false, ()).map(drop)
 }
 
-/// Call it before an outcome is sent, since what is left in a buffer would die with the worker.
-pub fn flush_files(py: Python<'_>, is_actor: bool) -> PyResult<()> {
-    static FLUSH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+/// Call it before an outcome is sent, since what is left in a buffer would die with the worker. Returns whether it has
+/// run Python code.
+pub fn flush_files(py: Python<'_>, is_actor: bool) -> PyResult<bool> {
+    static FLUSH: Step = Step::new(MODULE, "flush_files");
+    static LAST: Mutex<(Option<RawFd>, bool)> = Mutex::new((None, false));
     c_files::flush();
-    FLUSH.import(py, MODULE, "flush_files")?.call1((c_files::lowest_free_descriptor(), is_actor)).map(drop)
+    let last = *LAST.lock();
+    let arguments = (c_files::lowest_free_descriptor(last.0), is_actor);
+    *LAST.lock() = arguments;
+    FLUSH.run(py, arguments != last, arguments)
 }
 
 /// Call it after a task's arguments and value have been dropped, and before its outcome is sent.
 pub fn announce(py: Python<'_>) -> PyResult<()> {
-    static ANNOUNCE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-    ANNOUNCE.import(py, MODULE, "announce")?.call0().map(drop)
+    static ANNOUNCE: Step = Step::new(MODULE, "announce");
+    static SEARCH_AT_MS: AtomicU64 = AtomicU64::new(0);
+    let now_ms = since_boot().as_millis() as u64;
+    let may_search = now_ms >= SEARCH_AT_MS.load(Relaxed);
+    if may_search {
+        SEARCH_AT_MS.store(now_ms + OFFER_SEARCH_EVERY_MS, Relaxed);
+    }
+    ANNOUNCE.run(py, may_search, ()).map(drop)
 }
 
 pub fn after_call(py: Python<'_>) -> PyResult<()> {
     let flushed = flush_files(py, true);
-    announce(py).and(flushed)
+    announce(py).and(flushed).map(drop)
 }
 
 pub fn end_actor(py: Python<'_>) -> PyResult<()> {

@@ -3,16 +3,14 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use tenure_core::JobId;
 use tenure_node::since_boot;
 use tenure_node::wire::tags::{JobTag, WorkerTag};
 use tenure_store::Footprint;
-
-use super::subprocesses::Subprocesses;
 
 struct Own {
     footprint: Footprint,
@@ -55,7 +53,13 @@ pub fn end_attempt(has_had_subprocess: bool) {
 /// Held for as long as a call of an actor is unfinished. What finished calls have left is a daemon, as a finished task's is.
 pub struct UnfinishedCall(());
 
-static UNFINISHED_CALLS: LazyLock<Mutex<(usize, Subprocesses)>> = LazyLock::new(Mutex::default);
+/// How many there are, and whether the actor has had a subprocess since there last were none.
+static UNFINISHED_CALLS: Mutex<(usize, bool)> = Mutex::new((0, false));
+
+/// For an actor. Each call looks for subprocesses just before it is finished.
+pub fn note_subprocess() {
+    UNFINISHED_CALLS.lock().1 = true;
+}
 
 impl UnfinishedCall {
     pub fn begin() -> Self {
@@ -66,9 +70,9 @@ impl UnfinishedCall {
 
 impl Drop for UnfinishedCall {
     fn drop(&mut self) {
-        let (count, subprocesses) = &mut *UNFINISHED_CALLS.lock();
+        let (count, has_had_subprocess) = &mut *UNFINISHED_CALLS.lock();
         *count -= 1;
-        if *count == 0 && subprocesses.has_had_any() && unless_forked().is_some() {
+        if *count == 0 && std::mem::take(has_had_subprocess) && unless_forked().is_some() {
             end_attempt(true);
             own().set_began(Some(since_boot()));
         }

@@ -13,6 +13,7 @@ use tenure_codec::{FunctionPickle, Malformed, Mention, Program};
 use tenure_core::{Cover, TaskId, Template, TemplateId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::fast_path::Slot;
 use crate::handle::ObjectRef;
 use crate::session::Session;
 use crate::value::Source;
@@ -21,15 +22,20 @@ use crate::{errors, holds, value};
 /// A function's identity, and the hash of its pickle. Each has its own closure and globals in a worker.
 type Key = (u64, u128);
 
-type Unpickled = Arc<Mutex<Option<Kept>>>;
+type Unpickled = Arc<Mutex<Option<Arc<Kept>>>>;
 
 /// A `tenure._functions.loaded.Loaded` that serves more than one task.
-struct Kept {
-    loaded: Py<PyAny>,
+pub struct Kept {
+    pub loaded: Py<PyAny>,
+    pub fast_path: Slot,
     first_task: TaskId,
 }
 
 impl Kept {
+    fn new(loaded: &Bound<'_, PyAny>, first_task: TaskId) -> Arc<Self> {
+        Arc::new(Self { loaded: loaded.clone().unbind(), fast_path: Slot::default(), first_task })
+    }
+
     /// A task that runs again starts from the function as it was sent, and not from what it made of it.
     fn for_task<'py>(&self, py: Python<'py>, task: TaskId) -> Option<Bound<'py, PyAny>> {
         (self.first_task != task).then(|| self.loaded.bind(py).clone())
@@ -49,7 +55,9 @@ pub struct Functions {
 
 impl Functions {
     pub fn define(&mut self, template: Arc<Template>) {
-        let Program { function, identity, time, num_returns, deferred_from, keep, .. } = program(&template);
+        let Program { function, identity, time, num_returns, deferred_from, keep, retry_on, .. } =
+            program(&template);
+        let is_large = matches!(function, FunctionPickle::LastInput { .. });
         let hash = match function {
             FunctionPickle::Inline(pickle) => xxh3_128(pickle),
             FunctionPickle::LastInput { hash } => hash,
@@ -58,8 +66,11 @@ impl Functions {
         let previous = self.previous_by_key.remove(&key);
         let cached = Arc::clone(self.by_key.entry(key).or_insert(previous.unwrap_or_default()));
         let num_returns = num_returns as usize;
-        self.templates
-            .insert(template.id, Function { template, time, deferred_from, keep, num_returns, cached });
+        let repeats_draws = !template.role.is_actor() && retry_on.is_none();
+        let (id, large_key) = (template.id, is_large.then_some(key));
+        let function =
+            Function { template, time, deferred_from, keep, num_returns, repeats_draws, large_key, cached };
+        self.templates.insert(id, function);
     }
 
     pub fn undefine_all(&mut self) {
@@ -79,10 +90,28 @@ pub struct Function {
     pub deferred_from: Option<u32>,
     pub keep: Option<bool>,
     pub num_returns: usize,
+    /// Whether each run of a task is to have the same random numbers, as a rebuild needs.
+    ///
+    /// A restarted actor would repeat numbers that it has handed out, and a retry would meet the same error.
+    pub repeats_draws: bool,
+    /// Its key among the [`LargeFunctions`], if its pickle is the last input of each task.
+    large_key: Option<Key>,
     cached: Unpickled,
 }
 
 impl Function {
+    /// What `load` would use again for this task, unless that is stale.
+    pub fn kept(&self, task: TaskId, large: &LargeFunctions) -> Option<Arc<Kept>> {
+        let kept =
+            self.large_key.map_or_else(|| self.cached.lock().clone(), |key| large.cached.get(&key).cloned());
+        kept.filter(|it| it.first_task != task)
+    }
+
+    /// How many of a task's inputs are its arguments'.
+    pub fn argument_count(&self, input_count: usize) -> usize {
+        input_count.saturating_sub(self.large_key.is_some().into())
+    }
+
     /// Returns a `tenure._functions.loaded.Loaded`. Takes the function's pickle from the inputs, if it is one of them.
     pub fn load<'py>(
         &mut self,
@@ -110,18 +139,10 @@ impl Function {
         };
         // Otherwise the cache would hold the function's handles after its last task.
         if mentions.is_empty() {
-            let replaced =
-                self.cached.lock().replace(Kept { loaded: loaded.clone().unbind(), first_task: task });
+            let replaced = self.cached.lock().replace(Kept::new(&loaded, task));
             drop(replaced); // Not under the lock, since it may run Python code.
         }
         Ok(loaded)
-    }
-
-    /// Whether each run of a task is to have the same random numbers, as a rebuild needs.
-    ///
-    /// A restarted actor would repeat numbers that it has handed out, and a retry would meet the same error.
-    pub fn repeats_draws(&self) -> bool {
-        !self.template.role.is_actor() && program(&self.template).retry_on.is_none()
     }
 
     /// Whether `retry_exceptions` covers this exception. If the classes cannot be loaded, that is printed.
@@ -180,7 +201,7 @@ fn unless_stale(loaded: Option<Bound<'_, PyAny>>) -> PyResult<Option<Bound<'_, P
 /// node's limit on a worker's templates does not bound them.
 #[derive(Default)]
 pub struct LargeFunctions {
-    cached: FxHashMap<Key, Kept>,
+    cached: FxHashMap<Key, Arc<Kept>>,
     pickled_bytes: usize,
 }
 
@@ -207,7 +228,7 @@ impl LargeFunctions {
         }
         self.pickled_bytes += pickle.bytes().len();
         let loaded = load_with(py, || value::decode(py, pickle, handles))?;
-        self.cached.insert(key, Kept { loaded: loaded.clone().unbind(), first_task: task });
+        self.cached.insert(key, Kept::new(&loaded, task));
         Ok(loaded)
     }
 }

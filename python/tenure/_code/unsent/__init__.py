@@ -23,7 +23,7 @@ from tenure._code import commands, folders, pins
 from tenure._code.stand_ins import StandIn
 from tenure._code.unsent import callers, libraries, missing, native_reads, old_checkouts, placeholders, places
 from tenure._code.unsent.places import UnsentDataError
-from tenure._native import Client
+from tenure._native import Client, Signs
 
 _LISTINGS = {"glob.glob/2", "os.listdir", "os.scandir", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
@@ -239,6 +239,13 @@ def begin_task() -> None:
     missing.missed.clear()
     old_checkouts.begin_task()
     native_reads.begin_task()
+
+
+def step_before_each_task(signs: Signs) -> Callable[[], None] | None:
+    """`begin_task`, unless that has nothing to do while the signs hold. `with_paths_checked` stands too."""
+    for table in places.checkouts, places.others:
+        signs.add_length(table, len(table))
+    return begin_task if native_reads.is_watching(signs) else None
 
 
 def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:

@@ -15,7 +15,7 @@ from typing import Any
 
 from tenure._code.stand_ins import StandIn
 from tenure._code.unsent import missing, places
-from tenure._native import NativeFiles
+from tenure._native import NativeFiles, Signs
 
 _READERS = {
     "polars": [f"{verb}_{it}" for verb in ("read", "scan") for it in ("csv", "ipc", "ndjson", "parquet")],
@@ -45,6 +45,12 @@ def check_listings() -> None:
                 here = posix.getcwd()  # A folder that was listed by its descriptor has a full path.
                 is_below = here != "/" and places.is_within(folder, here)
                 missing.check_listing(os.path.relpath(folder, here) if is_below else folder, pattern)
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, `check_listings` has nothing to do."""
+    if signs.add_variables(globals(), "_is_watching") == [True]:
+        signs.add_call(False, NativeFiles.has_notes)
 
 
 def _split(path: str) -> tuple[str, str]:

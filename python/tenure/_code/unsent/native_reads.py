@@ -13,6 +13,7 @@ from tenure._code import outputs, pins
 from tenure._code.opens import Opens
 from tenure._code.unsent import places
 from tenure._code.unsent.places import UnsentDataError
+from tenure._native import Signs
 
 opened_by_python: set[str] = set()
 """The base names of the files that the audit hook has judged in the running task."""
@@ -63,6 +64,12 @@ def note_named(words: list[str]) -> None:
     stamps.update(
         (it, outputs.stamp_of(it)) for it in paths if it.startswith((*places.checkouts, *places.copies))
     )
+
+
+def is_watching(signs: Signs) -> bool:
+    """The answer stands while the signs hold."""
+    signs.add_length(_opens.folders, len(_opens.folders))
+    return bool(places.checkouts or _opens.folders)
 
 
 def begin_task() -> None:

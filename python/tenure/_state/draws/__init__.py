@@ -16,13 +16,13 @@ import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, GeneratorType
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, reach, refusal, sightings
 from tenure._inspection.digests.ledger import Change
-from tenure._native import Signs, checksum
+from tenure._native import Signs, Twister, checksum
 from tenure._state.draws import seed_sites, watched
 from tenure._state.draws.global_generators import GlobalGenerator, Load
 from tenure._values import classes, shared_generators, streams
@@ -289,6 +289,16 @@ def signs_of_use() -> Signs:
     return signs
 
 
+def native_start() -> tuple[Signs, list[tuple[dict[str, Any], str]], list[tuple[Twister, int, object]]]:
+    """The fields of a `fast_path.Streams`."""
+    signs = signs_of_use()
+    of_loads = shared_generators.arrived, _made_by_task, _touched_by_task, watched.first_copies
+    for table in watched.shared, watched.unseeded, watched.own, streams.entropies, *of_loads:
+        signs.add_length(table, 0)
+    seeds = [(globals(), "_seed"), (globals(), "_drawer")]
+    return signs, seeds, [it.native_start(signs) for it in _globals]
+
+
 def _set_back() -> None:
     for generator in watched.touched():
         if any(map(declarations.is_local, generator.names())):
@@ -303,6 +313,14 @@ def confirm_so_far() -> None:
         _confirm(classes.running.lineage if is_actor and classes.running is not None else None)
         if is_actor:  # It never ends, and each call may bring a copy of the script's generator.
             watched.sweep()
+
+
+def note_signs_of_confirm(signs: Signs) -> None:
+    """While those hold, `confirm_so_far` has nothing to do."""
+    signs.add_length(watched.shared, 0)
+    signs.add_length(_globals, len(_globals))
+    if any(signs.add_variables(vars(it), "shared") != [None] for it in _globals):
+        signs.spend()
 
 
 def _confirm(drawer: int | None) -> None:
@@ -380,5 +398,5 @@ def end_task() -> None:
     for table in seed_sites.sites, shared_generators.arrived, _made_by_task, _touched_by_task:
         table.clear()
     if not _are_modules_due:
-        streams.forget_entropies()
+        streams.entropies.clear()
         watched.first_copies.clear()

@@ -85,6 +85,17 @@ class GlobalGenerator:
         else:
             signs.add_call(False, self.shared.is_touched)
 
+    def native_start(self, signs: Signs) -> tuple[Twister, int, object]:
+        """While the signs hold, `start` only starts this twister with this salt, under this lock."""
+        if any(signs.add_variables(vars(self), "shared", "is_own", "seeded_at", "_has_drawn")):
+            signs.spend()
+        if self._is_pythons:
+            if signs.add_variables(vars(self.generator), "gauss_next") != [None]:
+                signs.spend()
+            return self._twister, self._salt, None
+        signs.add_call(self._bits, getattr, self.generator, "_bit_generator")
+        return self._twister, self._salt, self._bits.lock
+
     def has_drawn_from_shared(self) -> bool:
         return self._has_drawn or (self.shared is not None and self.shared.has_drawn())
 

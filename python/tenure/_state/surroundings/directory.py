@@ -173,3 +173,13 @@ def end_task() -> None:
     if _left and _left.pop() != path():
         is_moved = True
         _native.note_disrupted_task()
+
+
+def note_signs_of_task(signs: _native.Signs) -> None:
+    """While those hold, `begin_task` and `end_task` have nothing to do, and the worker has not been moved."""
+    followed, has_moved = signs.add_variables(globals(), "_followed", "is_moved")
+    signs.add_length(_left, 0)
+    if followed is not None:
+        signs.add_directory()
+    if has_moved or path() is None:
+        signs.spend()

@@ -124,6 +124,9 @@ class Tracer:
                 self._is_tracing = True
                 sys.settrace(self._trace)
 
+    def would_start(self, singletons: list[Memo]) -> bool:
+        return self._events_left > 0 and any(it.is_empty() for it in singletons)
+
     def stop(self) -> None:
         if self._is_tracing:
             self._waiting, self._depth, self._is_tracing = {}, 0, False

@@ -36,6 +36,7 @@ class Region:
         self.history: dict[str, int] = {}
         """For each name, the trace of the last change that a task has left there."""
         self.check_count, self._signs = 0, Signs()
+        self._signs.spend()
         self._tables: dict[str, lasting_memos.Table] = {}
         self._hooks = Hooks(*(functools.partial(_pass_on, it, weakref.ref(self)) for it in listener))
 
@@ -67,10 +68,11 @@ class Region:
 
     def note_signs(self, signs: Signs) -> None:
         """While those hold, nothing has changed, and no cache has been filled."""
-        self._signs.spend()
-        self._signs = Signs()
-        for part in (it for it in (self.ledger, self.entries) if it is not None):
-            part.note_signs(self._signs)
+        if not self._signs.hold():  # Otherwise other functions' tasks may be using them.
+            self._signs.spend()
+            self._signs = Signs()
+            for part in (it for it in (self.ledger, self.entries) if it is not None):
+                part.note_signs(self._signs)
         signs.include(self._signs)
 
     def __del__(self) -> None:
@@ -88,7 +90,9 @@ class Region:
 
     def _entries(self) -> Entries:
         assert self.ledger is not None
-        self.entries = self.entries or Entries(self.ledger.scope)
+        if self.entries is None:
+            self._signs.spend()
+            self.entries = Entries(self.ledger.scope)
         return self.entries
 
     def is_brought(self, change: Change) -> bool:

@@ -19,7 +19,7 @@ _THREAD_COUNTS = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS"
 
 class Settings:
     def __init__(self) -> None:
-        self._values, self._umask = dict(_read()), inherited.umask()
+        self._values, self.umask = dict(_read()), inherited.umask()
         self._options, self._filters = options.read(), list(warnings.filters)
         self._thread_counts = {name: it for name, it in os.environ.items() if name.endswith(_THREAD_COUNTS)}
         self._signs: Signs | None = None
@@ -57,7 +57,7 @@ class Settings:
 
     def has_other_umask(self) -> bool:
         """Only setting it is quick. To set the expected one changes nothing for another thread."""
-        if self._umask is None or (now := os.umask(self._umask)) == self._umask:
+        if self.umask is None or (now := os.umask(self.umask)) == self.umask:
             return False
         os.umask(now)
         return True
