@@ -1,0 +1,213 @@
+"""A task or a call that changes nothing costs next to nothing, and any other is checked in full."""
+
+import collections
+import decimal
+import os
+import random
+import re
+import shutil
+import subprocess
+import sys
+import threading
+import warnings
+
+import numpy as np
+import pytest
+
+import tenure
+from support import MIB
+
+WARM_UP = 70
+"""After so many like tasks, a worker runs the next on the fast path."""
+
+
+@pytest.fixture
+def one_worker():
+    tenure.init(num_cpus=1, object_store_memory=256 * MIB)
+
+
+def count_frames(value, action=None):
+    """Between "start" and "stop" it counts the frames of all other code."""
+    if action == "start":
+        frames = []
+
+        def note(frame, event, _):
+            if event == "call" and frame.f_globals is not globals():
+                frames.append(f"{frame.f_globals['__name__']}.{frame.f_code.co_qualname}")
+
+        note.frames = frames
+        sys.setprofile(note)
+    elif action == "stop":
+        note = sys.getprofile()
+        sys.setprofile(None)
+        return collections.Counter(note.frames)
+    elif action == "pid":
+        return os.getpid()
+    return value
+
+
+class Counted:
+    def call(self, value, action=None):
+        return count_frames(value, action)
+
+
+def remote_call(kind):
+    return tenure.remote(count_frames).remote if kind == "task" else tenure.remote(Counted).remote().call.remote
+
+
+def for_each_call(counts, call_count):
+    """It leaves out what happens only now and then."""
+    return {name: round(count / call_count) for name, count in counts.items() if count > call_count / 2}
+
+
+@pytest.mark.parametrize(
+    ("kind", "argument", "most"),
+    [
+        ("task", lambda: 1, 0),
+        ("task", lambda: tenure.put(np.arange(1000.0)), 0),
+        ("actor", lambda: 1, 5),
+    ],
+    ids=["task", "task with an array", "actor"],
+)
+def test_the_python_frames_of_an_empty_call_are_counted(one_worker, kind, argument, most):
+    call, value = remote_call(kind), argument()
+    tenure.get([call(value) for _ in range(WARM_UP)])
+    calls = [call(0, "start"), *(call(value) for _ in range(1000)), call(0, "stop")]
+    # A slow machine has time for more of the worker's periodic work, such as its search for finalizers.
+    frames = {name: it for name, it in tenure.get(calls)[-1].items() if "._worker." not in name}
+    assert sum(for_each_call(frames, 1000).values()) <= most, str(frames)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace.")
+@pytest.mark.parametrize(("kind", "most"), [("task", 7), ("actor", 3)])
+def test_the_system_calls_and_messages_of_an_empty_call_are_counted(one_worker, tmp_path, kind, most):
+    call = remote_call(kind)
+    tenure.get([call(1) for _ in range(WARM_UP)])
+    command = ["strace", "-o", tmp_path / "log", "-xx", "-s999", "-p", str(tenure.get(call(0, "pid")))]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        if "attached" not in tracer.stderr.readline():
+            pytest.skip("This machine lets no process trace another.")
+        for _ in range(200):  # One at a time, so that each message goes through the socket.
+            assert tenure.get(call(1)) == 1
+        tracer.terminate()
+    log = (tmp_path / "log").read_text()
+    calls = collections.Counter(re.findall(r"^(\w+)\(", log, re.MULTILINE))
+    checks = {name: it for name, it in calls.items() if name not in ("recvfrom", "sendto", "sched_yield")}
+    checks["ppoll"] = log.count("{tv_sec=0, tv_nsec=0}, NULL")  # The others wait for the next call.
+    for name in "openat", "pread64", "close":  # So does a look at the machine's load.
+        checks[name] = calls[name] - log.count("".join(f"\\x{it:02x}" for it in b"/proc/loadavg"))
+    assert sum(for_each_call(checks, 200).values()) <= most, calls
+    for direction in "recvfrom", "sendto":
+        pieces = re.findall(rf'^{direction}\(\d+, "(.*?)"', log, re.MULTILINE)
+        assert round(count_messages(bytes.fromhex("".join(pieces).replace("\\x", ""))) / 200) == 1
+
+
+def count_messages(stream):
+    """Each starts with its length."""
+    count = 0
+    while stream:
+        count, stream = count + 1, stream[4 + int.from_bytes(stream[:4], "little") :]
+    return count
+
+
+TABLE = {"rate": 1}
+WEIGHTS = np.ones(3)
+
+
+class Model:
+    scale = 1
+
+
+def change_table():
+    TABLE["rate"] += 1
+
+
+def change_weights():
+    WEIGHTS[1] += 1
+
+
+def change_class():
+    Model.scale += 1
+
+
+def change_decimals():
+    decimal.getcontext().prec += 1
+
+
+def change_environment():
+    os.environ["TENURE_TEST_MARK"] = "set"
+
+
+def change_on_a_thread():
+    threading.Timer(0.05, change_table).start()
+
+
+CHANGES = {
+    "a module's dict": change_table,
+    "a module's array": change_weights,
+    "a module's class": change_class,
+    "a library's option": change_decimals,
+    "the environment": change_environment,
+    "the umask": lambda: os.umask(0o077),
+    "the directory": lambda: os.chdir("/"),
+    "the command line": lambda: sys.argv.append("more"),
+    "a filter": lambda: warnings.simplefilter("error"),
+    "a thread's": change_on_a_thread,
+}
+
+
+@pytest.mark.parametrize("change", [*CHANGES, "a closure", "a local class", "a finalizer's"])
+def test_a_change_on_the_fast_path_ends_with_its_task(one_worker, change):
+    seen = []
+
+    class Local:
+        count = 0
+
+    class Value(int):
+        def __reduce__(self):
+            return int, (0,)
+
+        def __del__(self):
+            change_table()
+
+    @tenure.remote
+    def look(change=None):
+        if change == "a closure":
+            seen.append(1)
+        elif change == "a local class":
+            Local.count += 1
+        elif change == "a finalizer's":
+            return Value()
+        elif change is not None:
+            CHANGES[change]()
+        os.umask(umask := os.umask(0o022))
+        of_modules = TABLE, WEIGHTS.tolist(), Model.scale, decimal.getcontext().prec
+        of_process = os.environ.get("TENURE_TEST_MARK"), umask, os.getcwd(), len(sys.argv), warnings.filters[0][0]
+        return repr((seen, Local.count, of_modules, of_process))
+
+    for _ in range(2):
+        [expected] = set(tenure.get([look.remote() for _ in range(WARM_UP)]))
+        changed, *later = tenure.get([look.remote(change), *(look.remote() for _ in range(5))])
+        assert changed != expected or change == "a thread's"
+        assert later == [expected] * 5
+
+
+def test_tasks_on_the_fast_path_have_their_own_random_numbers(one_worker):
+    @tenure.remote
+    def draw(is_wanted):
+        return f"{random.gauss()} {np.random.normal()}" if is_wanted else ""
+
+    drawn = [it for each in tenure.get([draw.remote(it % 3 == 0) for it in range(300)]) for it in each.split()]
+    assert len(set(drawn)) == 200
+
+
+def test_a_file_that_a_task_on_the_fast_path_leaves_open_is_flushed(one_worker, tmp_path):
+    @tenure.remote
+    def write(path=None):
+        if path is not None:
+            vars(threading.current_thread())["log"] = log = open(path, "w")  # noqa: SIM115
+            log.write("row")
+
+    tenure.get([write.remote() for _ in range(WARM_UP)])
+    tenure.get(write.remote(str(tmp_path / "log")))
+    assert (tmp_path / "log").read_text() == "row"
