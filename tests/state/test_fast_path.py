@@ -52,7 +52,9 @@ class Counted:
 
 
 def remote_call(kind):
-    return tenure.remote(count_frames).remote if kind == "task" else tenure.remote(Counted).remote().call.remote
+    return (
+        tenure.remote(count_frames).remote if kind == "task" else tenure.remote(Counted).remote().call.remote
+    )
 
 
 def for_each_call(counts, call_count):
@@ -182,7 +184,13 @@ def test_a_change_on_the_fast_path_ends_with_its_task(one_worker, change):
             CHANGES[change]()
         os.umask(umask := os.umask(0o022))
         of_modules = TABLE, WEIGHTS.tolist(), Model.scale, decimal.getcontext().prec
-        of_process = os.environ.get("TENURE_TEST_MARK"), umask, os.getcwd(), len(sys.argv), warnings.filters[0][0]
+        of_process = (
+            os.environ.get("TENURE_TEST_MARK"),
+            umask,
+            os.getcwd(),
+            len(sys.argv),
+            warnings.filters[0][0],
+        )
         return repr((seen, Local.count, of_modules, of_process))
 
     for _ in range(2):
@@ -197,7 +205,9 @@ def test_tasks_on_the_fast_path_have_their_own_random_numbers(one_worker):
     def draw(is_wanted):
         return f"{random.gauss()} {np.random.normal()}" if is_wanted else ""
 
-    drawn = [it for each in tenure.get([draw.remote(it % 3 == 0) for it in range(300)]) for it in each.split()]
+    drawn = [
+        it for each in tenure.get([draw.remote(it % 3 == 0) for it in range(300)]) for it in each.split()
+    ]
     assert len(set(drawn)) == 200
 
 
