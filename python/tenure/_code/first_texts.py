@@ -45,15 +45,23 @@ class _FirstText(SourceFileLoader):
 
 @functools.cache
 def watch_writes(client: Client) -> None:
-    writes.watch_all(lambda path, event: outputs.report(client, path) if path.endswith(".py") else None)
+    def note(path: str, _event: str) -> None:
+        # Each report waits for the driver, and the first worker on a node unpacks every module there.
+        if path.endswith(".py") and not _is_a_nodes_copy(path):
+            outputs.report(client, path)
+
+    writes.watch_all(note)
+
+
+def _is_a_nodes_copy(real_path: str) -> bool:
+    return any(real_path.startswith(os.path.join(os.path.realpath(it), "")) for it in cache.roots())
 
 
 @functools.cache
 def note_search(client: Client, folder: str) -> None:
     """One beside the node's copy of a module gains and loses nothing."""
     path = os.path.realpath(folder)
-    is_fixed = any(path.startswith(os.path.join(os.path.realpath(it), "")) for it in cache.roots())
-    if not is_fixed and not questions.ask(client, "is_on_path", path):
+    if not _is_a_nodes_copy(path) and not questions.ask(client, "is_on_path", path):
         note_doubt("its worker has looked for a module in a folder that the driver has not on its path")
 
 

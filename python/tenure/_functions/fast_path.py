@@ -31,15 +31,18 @@ class FastPath(NamedTuple):
     function: Callable[..., object]
     time: int
     """The latest that a template of this function may have."""
-    assignments: list[Assignment]
+    assignments: tuple[list[Assignment], list[Assignment], list[Assignment]]
+    """Those of `begin` and `enter`, of `before_inputs`, and of `start`."""
     lineage: tuple[dict[str, Any], str]
     start_time: tuple[dict[str, Any], str]
     first_step: Callable[[], object] | None
     """One that has work before every task."""
     runtime: Signs
     """For the runtime's own records. They are quick, and are checked before and after a task."""
-    state: Signs
-    """For the job's modules, the script and the settings. They are checked once, after the task."""
+    before_call: Signs
+    """For the script. They are checked only if loading the arguments has run any code."""
+    after_call: Signs
+    """For the job's modules, the script and the settings."""
     umask: int | None
     streams: Streams
 

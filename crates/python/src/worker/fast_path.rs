@@ -21,17 +21,27 @@ const DRAWS: &str = "tenure._state.draws";
 const WORTHWHILE_TASKS: u32 = 32;
 
 type Variable = (Py<PyDict>, Py<PyString>);
+type Assignment = (Py<PyDict>, Py<PyString>, Py<PyAny>);
+
+/// Each has its list of assignments.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Entry,
+    Inputs,
+    Start,
+}
 
 #[derive(FromPyObject)]
 pub struct FastPath {
     function: Py<PyAny>,
     time: u64,
-    assignments: Vec<(Py<PyDict>, Py<PyString>, Py<PyAny>)>,
+    assignments: [Vec<Assignment>; 3],
     lineage: Variable,
     start_time: Variable,
     first_step: Option<Py<PyAny>>,
     runtime: Py<Signs>,
-    state: Py<Signs>,
+    before_call: Py<Signs>,
+    after_call: Py<Signs>,
     umask: Option<u32>,
     streams: Streams,
 }
@@ -94,11 +104,10 @@ pub struct FastTask<'py> {
 
 impl<'py> FastTask<'py> {
     pub fn begin(py: Python<'py>, path: Arc<FastPath>, lineage: u64, repeats_draws: bool) -> PyResult<Self> {
-        let mut former_values = SmallVec::new();
-        for (namespace, name, value) in &path.assignments {
-            former_values.push(namespace.bind(py).as_any().get_item(name)?);
-            namespace.bind(py).set_item(name, value)?;
-        }
+        let former_values = SmallVec::new();
+        let mut task = Self { py, path, former_values, is_confirmed: false, has_used_streams: false };
+        task.assign(Stage::Entry)?;
+        let path = &task.path;
         let (number, now) = (lineage.into_pyobject(py)?, clock_gettime(ClockId::Monotonic));
         path.lineage.0.bind(py).set_item(&path.lineage.1, &number)?;
         path.start_time
@@ -119,17 +128,36 @@ impl<'py> FastTask<'py> {
         } else {
             py.import(DRAWS)?.call_method1(intern!(py, "begin_task"), (number, repeats_draws))?;
         }
-        Ok(Self { py, path, former_values, is_confirmed: false, has_used_streams: false })
+        Ok(task)
     }
 
-    pub fn function(&self) -> Bound<'py, PyAny> {
-        self.path.function.bind(self.py).clone()
+    /// Call it for each stage in order.
+    pub fn assign(&mut self, stage: Stage) -> PyResult<()> {
+        for (namespace, name, value) in &self.path.assignments[stage as usize] {
+            let namespace = namespace.bind(self.py);
+            self.former_values.push(namespace.as_any().get_item(name)?);
+            namespace.set_item(name, value)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the function to call, unless loading the arguments has run code that leaves work for Python's `start`.
+    pub fn start(&mut self, has_run_code: bool) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (py, path) = (self.py, &self.path);
+        if has_run_code && !(hold(py, &path.runtime)? && hold(py, &path.before_call)?) {
+            return Ok(None);
+        }
+        self.assign(Stage::Start)?;
+        Ok(Some(self.path.function.bind(py).clone()))
     }
 
     /// Returns false if the task may have changed something, so that Python must confirm it.
     pub fn confirm(&mut self) -> PyResult<bool> {
         let (py, path) = (self.py, &self.path);
-        if !hold(py, &path.runtime)? || !hold(py, &path.state)? || path.umask.is_some_and(has_other_umask) {
+        if !hold(py, &path.runtime)?
+            || !hold(py, &path.after_call)?
+            || path.umask.is_some_and(has_other_umask)
+        {
             return Ok(false);
         }
         self.has_used_streams = !hold(py, &path.streams.signs)?;
@@ -149,7 +177,9 @@ impl<'py> FastTask<'py> {
         if has_used_streams || has_run_code {
             py.import(DRAWS)?.call_method0(intern!(py, "end_task"))?;
         }
-        for ((namespace, name, _), value) in path.assignments.iter().zip(former_values) {
+        for ((namespace, name, _), value) in
+            path.assignments.iter().flatten().rev().zip(former_values.into_iter().rev())
+        {
             namespace.bind(py).set_item(name, value)?;
         }
         Ok(true)

@@ -6,7 +6,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
-use super::fast_path::{FastPath, FastTask};
+use super::fast_path::{FastPath, FastTask, Stage};
 
 const MODULE: &str = "tenure._functions.loaded";
 
@@ -47,15 +47,20 @@ impl<'py> Scope<'py> {
         }
     }
 
-    pub fn before_inputs(&self, loaded: &Bound<'py, PyAny>) -> PyResult<()> {
-        if self.is_fast() { Ok(()) } else { loaded.call_method0(intern!(self.py, "before_inputs")).map(drop) }
+    pub fn before_inputs(&mut self, loaded: &Bound<'py, PyAny>) -> PyResult<()> {
+        match &mut self.fast {
+            Some(fast) => fast.assign(Stage::Inputs),
+            None => loaded.call_method0(intern!(self.py, "before_inputs")).map(drop),
+        }
     }
 
-    /// Returns the function to call.
-    pub fn start(&self, loaded: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        self.fast
-            .as_ref()
-            .map_or_else(|| loaded.call_method0(intern!(self.py, "start")), |it| Ok(it.function()))
+    /// Returns the function to call. `has_run_code` says whether loading the arguments may have run any.
+    pub fn start(&mut self, loaded: &Bound<'py, PyAny>, has_run_code: bool) -> PyResult<Bound<'py, PyAny>> {
+        if let Some(function) = self.fast.as_mut().map_or(Ok(None), |it| it.start(has_run_code))? {
+            return Ok(function);
+        }
+        self.fast = None;
+        loaded.call_method0(intern!(self.py, "start"))
     }
 
     /// Raises if the task's result must not count.
