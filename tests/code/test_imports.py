@@ -367,9 +367,9 @@ def test_a_fork_server_that_is_still_importing_dies_with_its_node(library):
 NEIGHBOUR = """
 import time, tenure
 
-nap = tenure.remote(lambda: time.sleep(0.005))
-tenure.get([nap.remote() for _ in range(200)])
-backlog = [nap.remote() for _ in range(100_000)]
+nap = tenure.remote(lambda: time.sleep(0.5))
+backlog = [nap.remote() for _ in range(1_000)]
+tenure.get(backlog[:4])
 print("busy", flush=True)
 tenure.get(backlog)
 """
@@ -377,13 +377,13 @@ tenure.get(backlog)
 
 @pytest.mark.alone
 def test_a_short_job_on_a_busy_node_does_not_pay_for_a_slow_import_twice(cluster, library, script):
-    """The node is busy only while the neighbour refills its window within one task's 5 ms."""
+    """The node is busy only while the neighbour refills its window within the length of one task."""
     library.write("import time; time.sleep(3)")
     library.add_node("", cpus=2)
     script(NEIGHBOUR, TENURE_ADDRESS=cluster.address).wait_for_output("busy")
     tenure.init(address=cluster.address, weight=10)
     task = evaluate.remote("'time.sleep(0.05)'")
-    get([evaluate.remote(task) for _ in range(10)])
+    get([evaluate.remote(task) for _ in range(30)])
     assert library.imports() == 1
 
 
