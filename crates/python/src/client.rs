@@ -72,7 +72,7 @@ impl Client {
         self.open_session()?;
         Ok(match &self.role {
             Role::Driver(embedded) => embedded.cluster.clone(),
-            Role::Worker(Pass { heads, secret }) => Cluster {
+            Role::Worker(Pass { heads, secret, .. }) => Cluster {
                 heads: heads.clone(),
                 credentials: Credentials::new(secret, crate::versions::versions(py)?),
             },
@@ -230,6 +230,14 @@ impl Client {
     #[getter]
     fn node_id(&self) -> String {
         self.session.owner.node.to_string()
+    }
+
+    #[getter]
+    fn node_host(&self) -> String {
+        match &self.role {
+            Role::Driver(embedded) => embedded.host().to_string(),
+            Role::Worker(pass) => pass.host.to_string(),
+        }
     }
 
     #[getter]

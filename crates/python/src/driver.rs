@@ -145,6 +145,10 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
 }
 
 impl Embedded {
+    pub fn host(&self) -> std::net::IpAddr {
+        self.node.address().ip()
+    }
+
     /// Says how the job is ending, unless that has been said or it has been killed. Returns whether it counted.
     pub fn set_outcome(&self, outcome: JobOutcome) -> bool {
         self.generation.is_current() && self.node.own_job().outcome.set(outcome).is_ok()

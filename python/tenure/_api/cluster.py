@@ -1,5 +1,6 @@
 """What a process can ask about its cluster and its own place in it. Names and keys are Ray's."""
 
+import json
 from collections import Counter
 from typing import Any, Protocol
 
@@ -38,6 +39,11 @@ def available_resources() -> dict[str, float]:
 def get_gpu_ids() -> list[int] | list[str]:
     """The running task's GPUs. If its node has `CUDA_VISIBLE_DEVICES`, they are strings from that list."""
     return worker_environment.gpu_ids.copy()
+
+
+def get_node_ip_address() -> str:
+    """Where other machines reach this process's node. It is that node's `NodeManagerAddress`."""
+    return session.client().node_host
 
 
 def _total(key: str) -> dict[str, float]:
@@ -82,6 +88,15 @@ class RuntimeContext:
         return session.job_namespace
 
     @property
+    def runtime_env(self) -> dict[str, Any]:
+        """The `env_vars` of the job and of the running task, if they have any."""
+        variables = worker_environment.of_the_job | worker_environment.variables
+        return {"env_vars": variables} if variables else {}
+
+    def get_runtime_env_string(self) -> str:
+        return json.dumps(self.runtime_env)
+
+    @property
     def current_actor(self) -> Any:
         """A handle of the actor that asks. Like any other, it keeps the actor alive."""
         if running_actor is None:
@@ -115,6 +130,13 @@ class RuntimeContext:
     def get_task_name(self) -> str | None:
         task = self._client.running_task()
         return None if task is None else task[1]
+
+    def get_placement_group_id(self) -> None:
+        """No task runs in a placement group."""
+
+    def get_node_labels(self) -> dict[str, str]:
+        """No node has a label."""
+        return {}
 
     def get_accelerator_ids(self) -> dict[str, list[str]]:
         return {"GPU": [str(gpu) for gpu in get_gpu_ids()]}

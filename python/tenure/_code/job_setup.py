@@ -92,6 +92,7 @@ class Setup(NamedTuple):
     ) -> FolderWatch:
         """Prepares a worker, and returns the watch on its files."""
         imports.stop_recording()
+        worker_environment.of_the_job = self.env_vars
         sys.argv[:] = self.command_line or sys.argv
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)

@@ -24,6 +24,7 @@ from typing import Any, ParamSpec, TypeVar, Unpack
 from tenure._api import futures as _futures
 from tenure._api import session
 from tenure._api.options import TaskOptions
+from tenure._api.results import cancel
 from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Pool, as_raised, count_cpus, variants_of
@@ -85,14 +86,15 @@ class Executor(concurrent.futures.Executor):
         # Each result is read once, so there is no second reader to disagree with.
         # Code that was written for the standard library does not expect to run twice when nothing has failed.
         self._task = remote(backup=False)(_run).options(**options).options(verify=False)
-        self._only_worker = only_worker.Record() if max_workers == 1 else None
-        if max_workers == 1:  # A backup attempt would run in another worker.
+        is_one = max_workers == 1 and not options.get("max_calls")
+        self._only_worker = only_worker.Record() if is_one else None
+        if is_one:  # A backup attempt would run in another worker.
             self._task = self._task.options(backup=False)
-        self._tasks, self._name = variants_of(self._task, max_workers == 1), options.get("name")
+        self._tasks, self._name = variants_of(self._task, is_one), options.get("name")
         self._client = session.client()
         self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
         self._recount_at = None if max_workers else time.monotonic() + _RECOUNT_EVERY_S
-        self._pool = Pool("fork of one" if max_workers == 1 else "fork", initializer, initargs, is_fork=True)
+        self._pool = Pool("fork of one" if is_one else "fork", initializer, initargs, is_fork=True)
         self._lock = threading.Lock()
         self._queued: deque[tuple[CallFuture[Any], Call, str, int]] = deque()
         self._running: dict[CallFuture[Any], ObjectRef[Any]] = {}
@@ -100,7 +102,7 @@ class Executor(concurrent.futures.Executor):
         self._events: SimpleQueue[tuple[CallFuture[Any], Future[Any]] | None] = SimpleQueue()
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._resolver = _futures.resolver(self._client)
-        self._is_shut_down = self._cancels_futures = False
+        self._is_shut_down = self._cancels_futures = self._is_terminated = False
         self._awaits_room = False
         """The running calls have filled the store, so the next starts only once one has ended."""
         self._unfinished_on: set[int] = set()
@@ -130,9 +132,8 @@ class Executor(concurrent.futures.Executor):
         if chunksize < 1:
             raise ValueError("chunksize must be >= 1.")
         own = self._task._options
-        is_each_a_task = (
-            own.timeout or own.retry_exceptions or own.backup or not executor_map.can_group(iterables)
-        )
+        has_own_limits = own.timeout or own.retry_exceptions or own.backup or own.max_calls
+        is_each_a_task = has_own_limits or not executor_map.can_group(iterables)
         if options.keys() - {"timeout"} or not self._client.is_open or (chunksize == 1 and is_each_a_task):
             return super().map(fn, *iterables, **options)
         return executor_map.submit_all(self, fn, iterables, chunksize, options.get("timeout"))
@@ -152,6 +153,14 @@ class Executor(concurrent.futures.Executor):
             self._end_pool()
         if wait:
             self._wait_for_workers()
+
+    def terminate_workers(self) -> None:
+        """Shuts down, and also stops the calls that are running. Their futures raise `TaskCancelledError`."""
+        self._is_terminated = True
+        self.shutdown(wait=False, cancel_futures=True)
+        for handle in list(self._running.values()) if self._client.is_open else []:
+            cancel(handle, force=True)
+        self.shutdown(wait=not self._is_in_callback())
 
     def _check_open(self) -> None:
         if self._broken is not None:
@@ -299,6 +308,8 @@ class Executor(concurrent.futures.Executor):
         # The call's workers must not end before it has.
         handle.future().add_done_callback(lambda outcome, _=call.workers: events.put((future, outcome)))
         self._running[future] = handle
+        if self._is_terminated:
+            cancel(handle, force=True)
 
     def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:
         try:

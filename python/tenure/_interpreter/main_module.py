@@ -3,12 +3,13 @@
 In a worker each function has its own copy, so no module can be it. Its `__main__` looks names up instead.
 """
 
-import copyreg
 import sys
 import traceback
 from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
 from typing import Any
+
+from tenure._interpreter.reducers import REGISTERED
 
 _run_by_a_tool: dict[str, Any] | None = None
 _sentinels: dict[tuple[type, str], object] = {}
@@ -32,7 +33,7 @@ def script_globals() -> dict[str, Any]:
 def may_be_sentinel(kind: Any) -> bool:
     is_by_name = kind.__module__ == "__main__" and type(kind.__reduce__) is FunctionType
     is_plain = is_by_name and kind.__base__ is object and kind.__reduce_ex__ is object.__reduce_ex__
-    return is_plain and kind not in copyreg.dispatch_table
+    return is_plain and kind not in REGISTERED
 
 
 def reduce_sentinel(obj: object) -> Any:

@@ -7,6 +7,9 @@ _VISIBLE = "CUDA_VISIBLE_DEVICES"
 variables: dict[str, str] = {}
 """The `env_vars` of its tasks, as they were given. The tasks that those submit inherit them."""
 
+of_the_job: dict[str, str] = {}
+"""The `env_vars` that the job's `init` was given. A driver has these too."""
+
 gpu_ids: list[int] | list[str] = []
 
 

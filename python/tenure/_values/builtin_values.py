@@ -21,6 +21,8 @@ from typing import Any
 
 import cloudpickle
 
+from tenure._interpreter.reducers import SERIALIZERS
+
 _PARTS_OF_CODE = {
     logging.Logger,  # It goes by its name. `pickle` refuses one that `getLogger` has not made.
     *(classmethod, staticmethod, property, typing.TypeVar, vars(dataclasses)["_FIELD_BASE"]),
@@ -85,4 +87,4 @@ _REDUCERS: dict[Any, Any] = {
 if sys.version_info >= (3, 14):
     _REDUCERS[itertools.count] = _reduce_count
 
-DISPATCH_TABLE: ChainMap[Any, Any] = ChainMap(_REDUCERS, copyreg.dispatch_table)
+DISPATCH_TABLE: ChainMap[Any, Any] = ChainMap(SERIALIZERS, _REDUCERS, copyreg.dispatch_table)

@@ -7,7 +7,6 @@ the job's classes says how it is pickled, it gets what it has chosen.
 """
 
 import contextlib
-import copyreg
 import dataclasses
 import enum
 import functools
@@ -21,6 +20,7 @@ from typing import Any, NamedTuple
 from tenure import _native
 from tenure._inspection import declarations, digests, modules
 from tenure._inspection.reach import PICKLING_METHODS, is_jobs, package_of
+from tenure._interpreter.reducers import REGISTERED
 from tenure._values.builtin_values import VIEWS
 from tenure.exceptions import StateError
 
@@ -47,7 +47,7 @@ class _Attributes(NamedTuple):
 
 def base_of(kind: type) -> Any:
     """The library's class that pickles its instances. `None` if there is none, or if the job has chosen."""
-    if kind in copyreg.dispatch_table or issubclass(kind, enum.Enum) or _has_chosen(kind):
+    if kind in REGISTERED or issubclass(kind, enum.Enum) or _has_chosen(kind):
         return None
     if not is_jobs(kind):
         return kind if _is_frame(kind) else None

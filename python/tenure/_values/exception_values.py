@@ -5,12 +5,13 @@ message a second time.
 """
 
 import contextlib
-import copyreg
 import functools
 import pickle
 from collections.abc import Callable
 from types import FunctionType, MemberDescriptorType
 from typing import Any
+
+from tenure._interpreter.reducers import REGISTERED
 
 # A subclass may hide it behind a property that raises.
 ARGS = vars(BaseException)["args"]
@@ -27,7 +28,7 @@ Fields = dict[str, object]
 
 
 def reduce(error: BaseException, can_travel: Callable[[object], bool]) -> Any:
-    registered = copyreg.dispatch_table.get(type(error))
+    registered = REGISTERED.get(type(error))
     # Importing Dask registers tblib's reducer for every exception, and with it some lose their fields.
     if registered is not None and getattr(registered, "__module__", None) != "tblib.pickling_support":
         return NotImplemented

@@ -5,19 +5,19 @@ again, unless it has kept the instance or can reach a module. **One that has kep
 be a singleton's, or the load raises `StateError`.**
 """
 
-import copyreg
 import weakref
 from types import FunctionType
 from typing import Any
 
 from tenure._inspection import reach
+from tenure._interpreter.reducers import REGISTERED
 from tenure._values import classes, hooks
 from tenure.exceptions import StateError
 
 
 def applies_to(kind: Any) -> bool:
     """Whether all its classes are the script's, and leave its pickling to Python."""
-    if type(kind.__new__) is not FunctionType or kind in copyreg.dispatch_table:
+    if type(kind.__new__) is not FunctionType or kind in REGISTERED:
         return False
     bases = (it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing"))
     return all(it.__module__ == "__main__" and reach.PICKLING_METHODS.isdisjoint(vars(it)) for it in bases)
@@ -25,7 +25,7 @@ def applies_to(kind: Any) -> bool:
 
 def takes_arguments(kind: Any) -> bool:
     """As `applies_to`, for one that has only said which arguments its `__new__` is to be given."""
-    if type(kind.__new__) is not FunctionType or kind in copyreg.dispatch_table:
+    if type(kind.__new__) is not FunctionType or kind in REGISTERED:
         return False
     bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
     methods = {name for it in bases for name in reach.PICKLING_METHODS & vars(it).keys()}

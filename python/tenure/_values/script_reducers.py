@@ -47,7 +47,7 @@ def _register(named: type | str, reducer: Callable[[Any], Any]) -> None:
     with contextlib.suppress(AttributeError, ImportError):  # Then no task can have an instance.
         cls = pkgutil.resolve_name(named) if isinstance(named, str) else named
         if cls not in copyreg.dispatch_table:
-            DISPATCH_TABLE.setdefault(cls, _reduce_result)
+            DISPATCH_TABLE.parents.setdefault(cls, _reduce_result)
         copyreg.dispatch_table[cls] = reducer
 
 

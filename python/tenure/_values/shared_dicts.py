@@ -3,17 +3,17 @@
 Pickle would give each copy a dict of its own. Here a copy is given the dict itself, as the original was.
 """
 
-import copyreg
 from types import FunctionType
 from typing import Any
 
 from tenure._inspection import declarations, modules, reach
 from tenure._interpreter.bytecode import assigns_attribute
+from tenure._interpreter.reducers import REGISTERED
 from tenure._values.stand_ins import Loads
 
 
 def applies_to(kind: type) -> bool:
-    if not reach.is_jobs(kind) or kind in copyreg.dispatch_table:
+    if not reach.is_jobs(kind) or kind in REGISTERED:
         return False
     classes = kind.__mro__[:-1]
     initializers = (vars(it).get("__init__") for it in classes)

@@ -8,7 +8,6 @@ Native code may have state that changes the last bits of a plain number. QuantLi
 its last solution, and Numba divides a sum by the cores. So a native library too is trusted only if listed.
 """
 
-import copyreg
 import enum
 import inspect
 import pickle
@@ -20,6 +19,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._interpreter.reducers import REGISTERED
 from tenure._native import add_audit_hook, keep_by_default, note_native_library
 from tenure._values import canonical, classes
 
@@ -175,7 +175,7 @@ def _is_bare_tuple(cls: type) -> bool:
     return (
         issubclass(cls, tuple)
         and not cls.__dictoffset__
-        and cls not in copyreg.dispatch_table
+        and cls not in REGISTERED
         and all(
             getattr(cls, it) is getattr(tuple, it) for it in ("__reduce_ex__", "__reduce__", "__getstate__")
         )

@@ -31,6 +31,7 @@ from tenure._code import sender
 from tenure._inspection import reach
 from tenure._inspection.digests import caches
 from tenure._interpreter import lazy_annotations
+from tenure._interpreter.reducers import REGISTERED
 from tenure._native import Parts, Signs
 from tenure._values import cached_results, quoted, references, wrappers
 from tenure._values.checksums import Checksums
@@ -272,7 +273,7 @@ def _has_hooks(kind: type) -> bool:
     names = _HOOKS_OF_A_DICT if issubclass(kind, dict) else _HOOKS
     hooks = (vars(it)[name] for it in kind.__mro__ if it not in _BASES for name in names & vars(it).keys())
     has_own = any(getattr(it, "__code__", None) not in _PLAIN_HOOKS for it in hooks)
-    return has_own or kind in copyreg.dispatch_table
+    return has_own or kind in REGISTERED
 
 
 def _is_sent_by_name(code: Any) -> bool:

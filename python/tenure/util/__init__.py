@@ -3,18 +3,27 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from tenure._api.cluster import get_node_ip_address
 from tenure.util import scheduling_strategies
 from tenure.util.actor_pool import ActorPool
+from tenure.util.serialization import deregister_serializer, register_serializer
 
 if TYPE_CHECKING:
+    from tenure.util import multiprocessing as multiprocessing
     from tenure.util import queue as queue
 else:
 
     def __getattr__(name):
-        """The queue needs `asyncio`, which is slow to import."""
-        if name == "queue":
-            return importlib.import_module("tenure.util.queue")
+        """These modules are slow to import."""
+        if name in ("multiprocessing", "queue"):
+            return importlib.import_module(f"tenure.util.{name}")
         raise AttributeError(f"module 'tenure.util' has no attribute {name!r}")
 
 
-__all__ = ["ActorPool", "scheduling_strategies"]
+__all__ = [
+    "ActorPool",
+    "deregister_serializer",
+    "get_node_ip_address",
+    "register_serializer",
+    "scheduling_strategies",
+]

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
@@ -15,12 +16,14 @@ use tenure_link::{Heads, Secret};
 pub struct Pass {
     pub heads: Heads,
     pub secret: Secret,
+    /// Where other machines reach the worker's node.
+    pub host: IpAddr,
 }
 
 impl Pass {
     pub(crate) fn write(&self) -> io::Result<OwnedFd> {
         let mut file = File::from(memfd_create("tenure-pass", MemfdFlags::CLOEXEC)?);
-        write!(file, "{}\n{}", self.heads, self.secret.reveal())?;
+        write!(file, "{}\n{}\n{}", self.host, self.heads, self.secret.reveal())?;
         Ok(file.into())
     }
 
@@ -30,7 +33,9 @@ impl Pass {
         // Every worker shares the file's position.
         file.read_exact_at(&mut bytes, 0)?;
         let text = String::from_utf8(bytes).map_err(io::Error::other)?;
-        let (heads, token) = text.split_once('\n').ok_or(io::ErrorKind::InvalidData)?;
-        Ok(Self { heads: heads.parse().map_err(io::Error::other)?, secret: Secret::new(token) })
+        let (host, rest) = text.split_once('\n').ok_or(io::ErrorKind::InvalidData)?;
+        let host = host.parse().map_err(io::Error::other)?;
+        let (heads, token) = rest.split_once('\n').ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Self { heads: heads.parse().map_err(io::Error::other)?, secret: Secret::new(token), host })
     }
 }

@@ -37,7 +37,11 @@ impl Rig {
     fn new(interpreter: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let arena = Arena::create(&dir.path().join("spill")).unwrap();
-        let pass = Pass { heads: "127.0.0.1:1".parse().unwrap(), secret: Secret::new("") };
+        let pass = Pass {
+            heads: "127.0.0.1:1".parse().unwrap(),
+            secret: Secret::new(""),
+            host: [127, 0, 0, 1].into(),
+        };
         let launch = Launch {
             interpreter: interpreter.into(),
             preload: Vec::new(),

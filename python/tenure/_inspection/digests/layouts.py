@@ -1,6 +1,5 @@
 """Where the instances of a class keep their state."""
 
-import copyreg
 import enum
 import functools
 import io
@@ -9,6 +8,7 @@ from typing import Any, NamedTuple
 
 from tenure._inspection.digests import built_in_declarations
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
+from tenure._interpreter.reducers import REGISTERED
 
 _READ_BY_ATTRIBUTES = {
     "__main__",
@@ -68,7 +68,7 @@ def layout_of(kind: type, scope: Scope, exemptions: Exemptions) -> Layout:
         defining_attributes=[] if is_local else " ".join(defining).split(),
         native_base=next(it for it in bases if not is_written_in_python(it)),
         has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
-        or (not is_job(module) and any(it is kind for it in copyreg.dispatch_table)),
+        or (not is_job(module) and any(it is kind for it in REGISTERED)),
         is_hashed_by_identity=not any("__hash__" in namespace_of(it) for it in bases[:-1]),
         slots=[(name, it) for name, it in members if type(it) is types.MemberDescriptorType],
         cached_properties=cached,

@@ -2,7 +2,6 @@
 
 import contextlib
 import contextvars
-import copyreg
 import functools
 import gc
 import itertools
@@ -17,6 +16,7 @@ from typing import Any
 from tenure._inspection.digests.layouts import is_written_in_python, name_of_class
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._inspection.mapped_files import check_readable
+from tenure._interpreter.reducers import REGISTERED
 from tenure._native import hash_pieces
 
 _LARGEST_MAP_BYTES = 256 << 20
@@ -58,7 +58,7 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
 
 
 def reduced(obj: Any) -> list[object]:
-    reduce = copyreg.dispatch_table.get(type(obj))
+    reduce = REGISTERED.get(type(obj))
     recipe = obj.__reduce_ex__(4) if reduce is None else reduce(obj)
     if isinstance(recipe, str):
         return _parts_of_named(obj, recipe)

@@ -1,0 +1,89 @@
+"""`tenure.util.multiprocessing.Pool` prints what the standard pool prints."""
+
+import pytest
+
+HEAD = """
+import itertools, multiprocessing, os, pathlib, threading, time, tenure
+if os.environ["POOL"] == "standard":
+    Pool = multiprocessing.get_context("fork").Pool
+else:
+    from tenure.util.multiprocessing import Pool
+    tenure.init(num_cpus=2)
+GATE = pathlib.Path(__file__).with_name(os.environ["POOL"])
+
+def inverse(x, top=1): return top / x
+def begin(value): global BASE; BASE = value
+def shifted(x): return BASE + x
+def pid(_): return os.getpid()
+def gated(x):
+    while x == 0 and not GATE.exists():
+        time.sleep(0.01)
+    return x
+def attempt(function, *args):
+    try:
+        print(function(*args))
+    except Exception as error:
+        print(type(error).__name__)
+"""
+
+PROGRAMS = {
+    "calls and maps": """
+with Pool(2, begin, (10,)) as pool:
+    print(pool.apply(inverse, (2,), {"top": 3}), pool.map(shifted, iter(range(500))), pool.map(abs, []))
+    print(pool.starmap(pow, [(2, 3), [3, 2]], 2), pool.starmap_async(pow, [(2, 5)]).get())
+    attempt(pool.map, inverse, [1, 0, 2])
+attempt(pool.map, abs, [1])
+""",
+    "callbacks": """
+pool = Pool(2)
+for submit, good, bad in (pool.apply_async, (2,), (0,)), (pool.map_async, [2], [0]):
+    for args in good, bad:
+        result = submit(inverse, args, callback=print, error_callback=lambda it: print(repr(it)))
+        result.wait()
+        print(result.ready(), result.successful())
+attempt(pool.join)
+pool.close()
+pool.join()
+""",
+    "iterators": """
+with Pool(2) as pool:
+    values = pool.imap(inverse, [1, 0, 4])
+    for _ in range(5):
+        attempt(next, values)
+    print(list(pool.imap(abs, range(-50, 0), 7)), sorted(pool.imap_unordered(abs, range(-50, 0), 3)))
+    values = pool.imap(abs, (1 // it for it in (1, 0)))
+    attempt(next, values), attempt(next, values)
+    unordered = pool.imap_unordered(gated, [0, 1])
+    print(next(unordered))
+    attempt(unordered.next, 0.05)
+    GATE.touch()
+    print(list(unordered), list(itertools.islice(pool.imap(abs, itertools.count()), 3)))
+""",
+    "join waits for what nobody has read": """
+pool = Pool(2)
+pool.imap(os.mkdir, (f"{GATE}{it}" for it in range(20)))
+pool.map_async(os.mkdir, [f"{GATE}{it}" for it in range(20, 40)])
+pool.close()
+pool.join()
+print(len(list(GATE.parent.glob(f"{GATE.name}[0-9]*"))))
+""",
+    "leaving stops a call that never ends": """
+with Pool(2) as pool:
+    result = pool.apply_async(gated, (0,))
+    print(pool.apply(gated, (1,)))
+    attempt(result.get, 0.05), attempt(result.successful)
+pool.join()
+""",
+    "workers are replaced": """
+for processes in 1, 2:
+    with Pool(processes, maxtasksperchild=1) as pool:
+        print(len(set(pool.map(pid, range(4), 1))))
+""",
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program_prints_the_same(script, name):
+    standard, ours = (script(HEAD + PROGRAMS[name], POOL=it) for it in ("standard", "tenure"))
+    assert ours.succeed() == standard.succeed()
+    assert ours.stderr == ""
