@@ -269,5 +269,5 @@ def _spread(func: Callable[..., T], args: Iterable[Any]) -> T:
     return func(*args)
 
 
-def _call_each(func: Callable[[Any], T], items: list[Any]) -> list[T]:
+def _call_each(func: Callable[[Any], Any], items: list[Any]) -> list[Any]:
     return [func(it) for it in items]
