@@ -125,6 +125,19 @@ pub(crate) enum Look {
         #[command(flatten)]
         asking: Asking,
     },
+    /// Show where a running job's tasks spend their time, and draw a flame graph. Its nodes need py-spy
+    Profile {
+        /// The start of its id, or its name. The default is every job
+        job: Option<String>,
+        /// How long to watch its workers
+        #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..=60))]
+        seconds: u32,
+        /// Where to write the flame graph
+        #[arg(long, short, default_value = "profile.svg")]
+        output: PathBuf,
+        #[command(flatten)]
+        asking: Asking,
+    },
     /// Show what fills the stores, by job and by the line of code that made it
     Memory {
         #[command(flatten)]

@@ -1,10 +1,11 @@
 //! The commands that look at a cluster, and change nothing.
 
 use std::fmt::Display;
+use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use tenure_core::{JobId, TaskQuery};
 use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey, previewer_in};
@@ -15,9 +16,9 @@ use crate::{local, overnight};
 
 pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> Result<()> {
     match look {
-        Look::Status(Asking { target, json }) => show(&target.cluster(credentials)?.status()?, json),
+        Look::Status(Asking { target, json }) => show(&target.observed(credentials)?.status()?, json),
         Look::Jobs { asking: Asking { target, json }, past, job, count } => {
-            let mut survey = target.cluster(credentials)?.survey()?;
+            let mut survey = target.observed(credentials)?.survey()?;
             if past { show(&survey.past(job, count)?, json) } else { show(&survey.jobs()?, json) }
         }
         Look::Usage { asking: Asking { target, json }, since, until, by, csv } => {
@@ -44,26 +45,39 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show(&survey.stack(job, &task)?, json)
         }
+        Look::Profile { asking: Asking { target, json }, job, seconds, output } => {
+            let (mut survey, job) = survey_of(target, OfJob { job }, credentials)?;
+            let profile = survey.sample(job, seconds)?;
+            show(&profile, json)?;
+            fs::write(&output, profile.flame_graph())
+                .with_context(|| format!("cannot write {}", output.display()))?;
+            eprintln!("The flame graph is in {}.", output.display());
+            Ok(())
+        }
         Look::Memory { asking: Asking { target, json }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show(&survey.memory(job), json)
         }
         Look::Explain { asking: Asking { target, json }, handle } => show(
-            &target.cluster(credentials)?.survey()?.explain(handle).with_arguments(previewer_in(interpreter)),
+            &target
+                .observed(credentials)?
+                .survey()?
+                .explain(handle)
+                .with_arguments(previewer_in(interpreter)),
             json,
         ),
         Look::Logs { asking: Asking { target, .. }, follow: Some(job), run, .. } => {
-            overnight::follow(&target.cluster(credentials)?, interpreter, &job, run.as_deref())
+            overnight::follow(&target.observed(credentials)?, interpreter, &job, run.as_deref())
         }
         Look::Logs { asking: Asking { target, json }, job, task, lines, follow: None, .. } => {
-            show(&target.cluster(credentials)?.survey()?.logs(job.job.as_deref(), task, lines)?, json)
+            show(&target.observed(credentials)?.survey()?.logs(job.job.as_deref(), task, lines)?, json)
         }
         Look::Timeline { asking: Asking { target, .. }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show_json(&survey.timeline(job))
         }
         Look::Dashboard { asking: Asking { target, json }, serve } => {
-            dashboard(target.cluster(credentials)?, serve, json)
+            dashboard(target.observed(credentials)?, serve, json)
         }
     }
 }
@@ -72,6 +86,11 @@ impl Target {
     pub(crate) fn cluster(self, credentials: Credentials) -> Result<Cluster> {
         Ok(Cluster { heads: local::or_this_machine(self.address)?, credentials })
     }
+
+    /// A cluster that ends with its driver is no place for a submitted job, so only these commands find one.
+    fn observed(self, credentials: Credentials) -> Result<Cluster> {
+        Ok(Cluster { heads: local::or_any_here(self.address)?, credentials })
+    }
 }
 
 fn survey_of(
@@ -79,7 +98,7 @@ fn survey_of(
     OfJob { job }: OfJob,
     credentials: Credentials,
 ) -> Result<(Survey, Option<JobId>)> {
-    let survey = target.cluster(credentials)?.survey()?;
+    let survey = target.observed(credentials)?.survey()?;
     let job = job.map(|job| survey.find_job(&job)).transpose()?;
     Ok((survey, job))
 }

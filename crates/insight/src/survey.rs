@@ -66,6 +66,8 @@ pub enum Error {
     NoRunningTask(String, String),
     #[error("cannot get the stack from {0}: {1}")]
     NoStack(String, String),
+    #[error("no task was running, so there is nothing to profile; try again while the job runs{0}")]
+    NothingToProfile(String),
     #[error("{0}")]
     History(String),
 }

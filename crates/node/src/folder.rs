@@ -19,6 +19,7 @@ use std::{env, io, thread};
 use rustix::fs::{FlockOperation, FsWord, flock, statfs};
 use rustix::io::Errno;
 use tenure_core::NodeId;
+use tenure_link::Heads;
 use tenure_store::{Team, Trusted, checksum};
 
 use crate::places;
@@ -29,6 +30,7 @@ const CODE_FOLDER: &str = "tenure.code";
 const SCRIPTS_FOLDER: &str = "tenure.scripts";
 const OLD_SCRIPTS_FOLDER: &str = "tenure.old-scripts";
 const LOCK_FILE: &str = "tenure.lock";
+const HEAD_FILE: &str = "tenure.head";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
@@ -101,6 +103,11 @@ impl Folder {
         let Err(why) = Trusted::make_closed_folder(&self.path) else { return Ok(()) };
         self.for_code = places::on_disk().find_map(|root| Self::under(&root, self.node).ok().map(Box::new));
         if self.for_code.is_some() || places::may_be_shared() { Ok(()) } else { Err(why) }
+    }
+
+    /// Lets [`heads_of_drivers`] find the head that runs in this process.
+    pub fn note_head(&self, heads: &Heads) -> io::Result<()> {
+        fs::write(self.opened.by_descriptor().join(HEAD_FILE), format!("{} {heads}", std::process::id()))
     }
 
     /// The folder, for a thread that may outlive `self`.
@@ -260,6 +267,19 @@ pub fn default_root() -> PathBuf {
 pub fn private_root() -> io::Result<(Trusted, PathBuf)> {
     let path = std::path::absolute(default_root())?;
     Ok((Trusted::make_folder(&path)?.closed()?, path))
+}
+
+/// The clusters that this user's live drivers have started on this machine, each with its driver's pid.
+pub fn heads_of_drivers() -> io::Result<Vec<(u32, Heads)>> {
+    let (root, machine) = (private_root()?.0, Machine::this());
+    let read = |entry: fs::DirEntry| {
+        let note = fs::read_to_string(entry.path().join(HEAD_FILE)).ok()?;
+        let (pid, heads) = note.split_once(' ')?;
+        let is_alive = machine.sees_lock_on(entry.file_name().to_str()?)
+            && try_lock(&File::open(entry.path()).ok()?) == Err(Errno::WOULDBLOCK);
+        is_alive.then_some((pid.parse().ok()?, heads.parse().ok()?))
+    };
+    Ok(fs::read_dir(root.by_descriptor())?.flatten().filter_map(read).collect())
 }
 
 struct Machine {

@@ -39,7 +39,7 @@ mod workers;
 
 pub use driver::{Backlog, Driver, Requests};
 pub use error::{StartError, Stopped};
-pub use folder::{private_root, remove_folder};
+pub use folder::{heads_of_drivers, private_root, remove_folder};
 pub use job_reports::OwnJob;
 pub use logs::{decode_log, encode_record};
 pub use options::{NodeOptions, default_store_bytes};

@@ -46,6 +46,8 @@ pub struct NodeOptions {
     pub head_patience: Option<Duration>,
     /// Whether to check that the cluster can connect to this node, and stop at the start if it cannot.
     pub checks_reachability: bool,
+    /// Whether the head runs in this process, and commands on this machine are to find it.
+    pub has_own_head: bool,
     /// The driver that embeds this node, if any.
     pub driver: Option<Box<dyn Driver>>,
     /// What to call that driver's job.
@@ -75,6 +77,7 @@ impl NodeOptions {
             store_bytes: None,
             head_patience: None,
             checks_reachability: false,
+            has_own_head: false,
             driver: None,
             program: String::new(),
             id_prefix: None,

@@ -49,6 +49,10 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
         pidfd_open(getpid(), PidfdFlags::empty()).map_err(|error| StartError::Kernel(error.into()))?;
         folder.protect_code().map_err(StartError::NoPrivatePlace)?;
     }
+    if options.has_own_head {
+        // On a full disk the job still runs, and commands need its address.
+        let _ = folder.note_head(&options.heads);
+    }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
     let (order, orders) = orders::channel(2);

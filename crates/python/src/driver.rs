@@ -92,6 +92,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
         checks_reachability: head.is_none(),
+        has_own_head: head.is_some(),
         driver: Some(Box::new(Postman { mailbox: Arc::clone(&mailbox), offers: Arc::clone(&offers) })),
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
     })

@@ -24,7 +24,7 @@ from weakref import WeakValueDictionary
 from tenure._code import cache
 from tenure._inspection.reach import ATOMS
 from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickle
-from tenure._values import classes, exception_values
+from tenure._values import cell_lines, classes, exception_values
 from tenure._values.exception_values import ARGS, blank, fields_of, members_of
 from tenure._values.pickling import ValuePickler
 from tenure.exceptions import StateError, TaskError
@@ -119,17 +119,17 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str, call: str
     report: _Report = pickle.loads(packed.partition(b"\n")[2]) if isinstance(packed, bytes) else packed
     if report.is_after_a_fault:
         note_disrupted_task()
-    cause = _load_cause(report)
+    cause, text = _load_cause(report), cell_lines.added_to(report.text)
     error = TaskError() if cause is None else _imitate(cause)
     message = (
         f"Task {task} (result {result}) raised an exception on node {node}, in process {report.pid}."
-        f"{call}\n\n{report.text.rstrip()}"
+        f"{call}\n\n{text.rstrip()}"
     )
     if cause is None:
         message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
     # The original's class may be frozen, or have a property of one of these names.
     vars(error).update(
-        _tenure_given=vars(error).copy(), function_name=task, traceback_str=report.text, cause=cause
+        _tenure_given=vars(error).copy(), function_name=task, traceback_str=text, cause=cause
     )
     vars(error).update(_tenure_origin=_Origin((packed, task, result, node, call)), _tenure_message=message)
     if issubclass(type(error), SyntaxError):  # Python prints one from its fields, and not with `__str__`.

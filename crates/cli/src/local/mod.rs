@@ -66,6 +66,27 @@ pub(crate) fn or_this_machine(named: Option<Heads>) -> Result<Heads> {
     named.map_or_else(|| Ok(address()?.context(UNNAMED)?.into()), Ok)
 }
 
+/// As [`or_this_machine`], or else a cluster that `tenure.init()` has started: that of the driver which runs this command,
+/// as a notebook does, or the only one.
+pub(crate) fn or_any_here(named: Option<Heads>) -> Result<Heads> {
+    or_this_machine(named).or_else(|unnamed| {
+        let mut started = tenure_node::heads_of_drivers().unwrap_or_default();
+        let own = process::ancestors().find_map(|pid| started.iter().position(|(driver, _)| *driver == pid));
+        match (own, started.len()) {
+            (None, 0) => Err(unnamed),
+            (Some(_), _) | (None, 1) => Ok(started.swap_remove(own.unwrap_or(0)).1),
+            (None, _) => {
+                let list: Vec<_> =
+                    started.iter().map(|(pid, heads)| format!("{heads} (pid {pid})")).collect();
+                Err(anyhow::anyhow!(
+                    "several programs have started a cluster here; give one as --address: {}",
+                    list.join(", ")
+                ))
+            }
+        }
+    })
+}
+
 /// The nodes go first, so that they have a head to say goodbye to.
 fn stop(record: &Record) -> Result<usize> {
     let recorded = record.processes();

@@ -22,6 +22,15 @@ pub struct Process {
     boot: String,
 }
 
+/// This process's parent, that one's, and so on.
+pub(super) fn ancestors() -> impl Iterator<Item = u32> {
+    let parent = |pid: &u32| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+    };
+    std::iter::successors(parent(&std::process::id()), parent)
+}
+
 impl Process {
     pub(super) fn identify(pid: u32) -> io::Result<Self> {
         Ok(Self::look_up(pid)?.0)

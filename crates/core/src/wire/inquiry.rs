@@ -30,6 +30,8 @@ pub enum Inquiry {
     },
     /// The last report of a driver that cannot reach a head. The node keeps it until one has it.
     PassOn(Box<crate::JobReport>),
+    /// The stacks of a few workers that are running tasks, sampled for so many seconds. `Report::Stack` answers it.
+    Samples(Option<JobId>, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -77,7 +77,7 @@ impl Survey {
         Ok(Stack { task: self.task(node, row), stack })
     }
 
-    fn task_rows(
+    pub(crate) fn task_rows(
         &mut self,
         lists: &[TaskList],
         query: &TaskQuery,
