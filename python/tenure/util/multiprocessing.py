@@ -247,7 +247,7 @@ class Pool:
         self._check_open()
         if chunksize < 1:
             raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
-        results, submit = IMapIterator[T](), functools.partial(self._executor.submit, _call_each, func)
+        results, submit = IMapIterator[T](), lambda chunk: self._executor.submit(_call_each, func, chunk)
         feeder = _Feeder(results, is_ordered, window=2 * self._executor._max_workers)
         self._in_background(feeder.feed, submit, iter(iterable), chunksize)
         return results
