@@ -46,7 +46,9 @@ def test_commands_find_the_cluster_that_a_program_has_started(script):
     first.wait_for_output("ready")
     assert names(command("jobs", "--json").stdout) == ["first"]
 
-    asks = WAITS.replace('print("ready"', 'import os, sys; os.system(sys.executable + " -m tenure jobs --json"); print("ready"')
+    asks = WAITS.replace(
+        'print("ready"', 'import os, sys; os.system(sys.executable + " -m tenure jobs --json"); print("ready"'
+    )
     second = script(asks.format(name="second"))
     second.wait_for_output("ready")
     assert names(second.stdout.removesuffix("ready\n")) == ["second"]

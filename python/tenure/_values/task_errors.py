@@ -128,9 +128,7 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str, call: str
     if cause is None:
         message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
     # The original's class may be frozen, or have a property of one of these names.
-    vars(error).update(
-        _tenure_given=vars(error).copy(), function_name=task, traceback_str=text, cause=cause
-    )
+    vars(error).update(_tenure_given=vars(error).copy(), function_name=task, traceback_str=text, cause=cause)
     vars(error).update(_tenure_origin=_Origin((packed, task, result, node, call)), _tenure_message=message)
     if issubclass(type(error), SyntaxError):  # Python prints one from its fields, and not with `__str__`.
         vars(BaseException)["__cause__"].__set__(error, RemoteTraceback(message))
