@@ -92,6 +92,16 @@ A second reader could not refute this, once the server's restart had been moved 
 
 **Way round:** make such a change outside the function.
 
+### A function's own side effect is repeated (nights-54)
+
+A function inserts rows, adds a file to a dataset, or updates a file from its contents. It has changed something, so rule 1 calls it in every launch, and the effect happens again. Nothing else goes wrong: no effect is missing, and no old value is mixed with a new one.
+That is a side effect which is merely repeated. No runtime can make it happen once. A launch that is killed just before the insert, and one that is killed just after it, have stored the same, and the first needs the function to be called.
+So such a script is already wrong after one kill at a bad moment, under any design.
+
+**This does not show that the repeat could not be rarer.** b2aa64cc repeated it only for names that were not yet saved, and the patch that is named below would do so for a function whose only effects are files. Rule 1 was kept.
+
+**Way round:** do that in a task, or make it safe to repeat.
+
 ### Names of versions 1 and 2 that are computed again (resume-43)
 
 Every name of the earlier samples that b2aa64cc loads is still loaded. Three kinds of function, in `samples/format-2-effects`, are not.

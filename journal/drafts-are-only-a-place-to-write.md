@@ -77,6 +77,13 @@ The first needs a path on that volume, and the second needs none that a search o
 **A third reading accepted that only in part.** The fourth way gives both programs the right answer. So the limit is an output that the node's other disks cannot hold, a driver's block, or a file system
 with no `O_TMPFILE`. A task's small output could be hidden, at the price of writing it twice, and that stays a bug.
 
+**The third proof is for small outputs.** The fourth way assumes that a block which gets a draft on the node's own disk either works or fails. It can also be silently wrong.
+A draft is a path beside the output, so every machine and container that has the output's folder can write it. One block writes a header, and then has rows appended to the draft by a command over `ssh`, by a database server, or by a
+container that mounts only the shared volume. Where that path is absent, the helper fails behind a shell, or makes the folder on its own disk. The block then ends normally, nothing on this node has failed, and the header alone is published.
+A second block writes the same header itself while a reader searches the volume. Both have made the same call before they get their paths. The first needs a path on the volume, and the second needs none there.
+Starting on the node's disk and running again on the volume whenever the block uses a command or a socket gives the first its answer, but repeats its side effects, and shows the draft of a third block that only runs a local command.
+So a block that uses neither a command, a socket nor a child task could be hidden, if all others were run twice. That doubles the work of each ordinary task which writes with a command, and a task with `max_retries=0` may not run twice at all.
+
 **Way round:** skip hidden folders.
 
 ## Tests that changed

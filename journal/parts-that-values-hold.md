@@ -43,5 +43,5 @@ desk-2's rest was tried again. In an actor, a builder changes the actor's own gl
 
 Both of these come from reading, after the work above had landed.
 
-- A saved value is a plain pickle, which knows only the parts that it shares with the script's globals, and no views. So names-1 and draws-1 remain for a value that a relaunch has loaded (names-52).
+- A saved value is a plain pickle, which knows only the parts that it shares with the script's globals, and no views. So names-1 and draws-1 remained for a value that a relaunch had loaded (names-52). Version 5 of saved runs has both.
 - The task that saves a value loads it like any other reader, and so is refused if the value's part of a module has changed (names-53). That task now keeps the copy.

@@ -50,3 +50,13 @@ A function that prints to a report is called again, unless its own thread has se
 | resume-53 | In formats 1 and 2, a result that a function gave to a nested name counted by its value. Version 3 counted it by a name, so the two never agreed. | In such a run it still counts by its value. If the function around it has run its tasks again, a difference is no reason to refuse. | |
 
 A job with an exit handler that only tidies up now pays for that in a relaunch after a lost machine, as it does at `shutdown` (exits-42).
+
+| Row | The rule now | What it costs |
+|---|---|---|
+| nights-51, a file that the script reads | The index notes that the script has read a file, under the name that had last written it. That name must then find the file as it left it. | A script that reads a status file between names has those names computed again. |
+| nights-52 | A name whose tasks have read files waits for the plain tasks among its inputs before those files are compared. A command may read the files that it names. Once an input differs, all later names are computed again, since a worker may have cached it. | One differing input costs the rest of the night, and not only its reader. |
+| names-52 | A saved value has the way to each part that it shares with a module, and to each view of a global array. The runtime's own search finds those ways, so the saved runs' copy of that search has gone. | The kinds of step are now part of the format. |
+
+What is left of nights-51 and nights-52 is what a command or a database does. Two ways to see a command's files were rejected by reasoning.
+`ptrace` breaks debuggers and sanitizers in the command. A seccomp listener would make every `open` of every command wait for the fork server, and fail with `EINTR` as in remains-6.
+Comparing each SQLite table's last row was rejected too. A wrong finding there runs the inserts again, and so doubles them.

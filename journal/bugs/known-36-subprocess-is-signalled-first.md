@@ -12,6 +12,12 @@ A fixed wait of 1 s after every subprocess had been tried, and was undone for it
 
 **Cost.** It is those waits.
 
-**Why the rest has no fix.** The outcome is read before the node has any sign of a shutdown, and that sign may come after any fixed wait. Even a record of every descendant's death would not help, since `timeout 5 solver | cat` ends its solver with the same signal in a sound task. One process would return the same half.
+**Proof for the rest.** A task runs `solver | cat`. Something outside the task sends the solver SIGTERM, the shell exits with 0, and the task returns what the solver had printed.
+In the first history that is the design: a watchdog or a licence server ends every run of the solver in that way, its best answer so far is the result, and no machine ever shuts down.
+In the second the signal is the first step of a shutdown, which reaches the node T seconds later. Until then the two are the same in every system call, the sender's included, even to a runtime that traces all descendants.
+The first needs that outcome to count, so a runtime accepts it after some time W. With T longer than W, it accepts the second's too. Running the task again does not help: the first history's signal comes in every
+attempt, so some attempt must count, and a shutdown that ends the solvers on each machine before any node looks the same. One process would return the same half, with the status 0.
+
+**Way round:** use `set -o pipefail` and check the status, or signal the node first.
 
 **Test.** `test_half_an_output_does_not_count_if_a_shutdown_reaches_the_node_after_the_task_returns`.

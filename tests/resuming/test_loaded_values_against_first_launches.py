@@ -246,4 +246,18 @@ print(tenure.get(tenure.remote(lambda it: it.shocked_price()).remote(trade)))
     assert night.succeed() == "2"
 
 
-OPEN_CASES = {"test_a_shock_to_a_module_reaches_the_loaded_trade_that_holds_it": "names-52"}
+def test_a_shock_to_an_array_reaches_the_loaded_trade_that_holds_a_view_of_it(night):
+    night.write("""
+import numpy
+CURVE = numpy.ones(4)
+class Trade:
+    def __init__(self):
+        self.rates = CURVE[1:3]
+    def shocked_price(self):
+        CURVE[:] += 1
+        return self.rates.sum()
+init()
+trade = tenure.checkpoint("trade", tenure.remote(lambda: Trade()).remote)
+print(tenure.get(tenure.remote(lambda it: it.shocked_price()).remote(trade)), tenure.get_runtime_context().loaded)
+""")
+    assert [night.succeed(), night.succeed()] == ["4.0 0", "4.0 1"]

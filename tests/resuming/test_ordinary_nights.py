@@ -26,6 +26,41 @@ print(FILE.exists())
     "a_later_task_overwrites_what_the_script_reads": """
 print([(name(it, write.remote, it), FILE.read_text())[1] for it in "ab"])
 """,
+    "a_later_task_removes_what_a_library_reads": """
+import pyarrow
+name("write", write.remote, "rows")
+print(pyarrow.OSFile(str(FILE)).read())
+name("tidy", tenure.remote(FILE.unlink).remote)
+""",
+    "the_script_drops_a_table": """
+sqlite3.connect(FILE).executescript("drop table if exists t; create table t(amount)")
+name("book", tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)"))).remote)
+print(sqlite3.connect(FILE).execute("select sum(amount) from t").fetchone())
+""",
+    "a_plain_task_that_nobody_waits_for_rewrites_an_input": """
+written = tenure.remote(lambda day: time.sleep(0.5) or FILE.write_text(day)).remote(DAY)
+print(name("read", tenure.remote(lambda _: FILE.read_text()).remote, written) == DAY)
+""",
+    "a_command_reads_an_input": """
+import subprocess
+FILE.write_text(DAY)
+print(name("read", tenure.remote(lambda: subprocess.getoutput(f"cat {FILE}")).remote) == DAY)
+""",
+    "an_earlier_name_has_cached_an_input": """
+import functools
+cached = functools.cache(lambda: FILE.read_text())
+price = tenure.remote(lambda: cached())
+FILE.write_text(DAY)
+print(set(tenure.get([tenure.checkpoint(str(it), price.remote) for it in range(9)])) == {DAY})
+""",
+    "a_function_reads_a_new_database": """
+def price():
+    print("called" * (os.environ["DAY"] == "Tue"), end="")
+    return square.remote(len(sqlite3.connect(FILE).execute("select * from t").fetchall()))
+name("first", lambda: tenure.put(0))
+sqlite3.connect(FILE).executescript("create table if not exists t(a primary key); replace into t values(1)")
+print(name("price", price))
+""",
     "the_script_rewrites_an_input": """
 FILE.write_text(DAY)
 print(name("read", read.remote) == DAY)
@@ -56,6 +91,17 @@ price = tenure.remote(lambda: cached())
 FILE.write_text(DAY)
 tenure.get([price.remote() for _ in range(20)])
 print(name("read", price.remote) == DAY)
+""",
+    "a_function_logs_a_request_to_a_report": """
+import logging, socket
+logging.basicConfig(filename=FILE, filemode="w")
+def fetch():
+    with socket.socket(socket.AF_UNIX) as it:
+        it.connect_ex(str(OUT / "no server"))
+    logging.error("fetched")
+    return square.remote(2)
+name("fetch", fetch)
+print(FILE.read_text().count("fetched"))
 """,
     "a_function_makes_a_folder": """
 def prepare():
@@ -163,13 +209,13 @@ print([name(f"shock {it}", shocked, base, it) for it in (0, 1)], trace.count("sq
 OPEN_CASES = {
     f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
     for case, bug in [
-        ("a_later_task_overwrites_what_the_script_reads", "nights-51"),
+        ("the_script_drops_a_table", "nights-51"),
+        ("a_function_logs_a_request_to_a_report", "resume-52"),
         ("a_worker_keeps_an_input", "nights-52"),
         ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
         ("a_function_inserts_rows", "nights-54"),
         ("results_come_in_another_order", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
-        ("a_function_returns_the_name_that_it_is_given", "nights-59"),
     ]
 } | {"test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it": "nights-60"}
 

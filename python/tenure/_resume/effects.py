@@ -33,12 +33,14 @@ _PLACES = {"os.mkdir": 2, "os.remove": 1, "os.rename": 2, "os.rmdir": 1}
 """The events that make or take away their first path, each with the position of its folder's descriptor."""
 _COMMANDS = "os.system", "subprocess.Popen", "os.posix_spawn", "os.fork", "os.forkpty"
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
+_CONNECT = "sqlite3.connect"
 _NOT_THE_FUNCTIONS = "importlib", "_frozen_importlib", "_frozen_importlib_external", "logging", "tenure"
 _TICK_NS = 20_000_000
 """The clock that stamps files lags by less."""
 
 _watching: list["Effects"] = []
 _lock = threading.Lock()
+_on_read: Callable[[str], None] | None = None
 
 
 class _Stamp(NamedTuple):
@@ -66,6 +68,7 @@ class Effects:
         """With `reads_old_contents`, those of the files before the call wrote them."""
         self._reads_old_contents = reads_old_contents
         self._began_ns = time.time_ns()
+        self._unwritten_until: dict[str, int] = {}
         self._has_run_a_command = False
         self._other_threads = set(threading.enumerate()) - {threading.current_thread()}
         """What these do is not the call's doing, unless it can reach a pool, a queue or the like."""
@@ -112,7 +115,9 @@ class Effects:
                 _collect_native_writes()
         found = {COMMAND: os.urandom(8).hex()} if self._has_run_a_command else {}
         written = {
-            it for it in self._opened_natively if _was_written_since(it, self._began_ns)
+            it
+            for it in self._opened_natively
+            if _was_written_since(it, self._unwritten_until.get(it, self._began_ns - _TICK_NS))
         } | self._replaced
         for descriptor, then in self._open_files.items():
             if (now := _stamp_of(descriptor)) is not None and now != then:
@@ -157,6 +162,8 @@ class Effects:
         if event in _SENDS:
             self.has_sent = True
             return
+        if event == _CONNECT:
+            return self._note_database(os.path.realpath(os.fsdecode(args[0])))
         is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
         self._has_files = True
         self._has_others |= not is_replacing and event not in _PLACES
@@ -174,6 +181,14 @@ class Effects:
             self._replaced.add(path)
             if self._reads_old_contents and path not in self.old_checksums:
                 self.old_checksums[path] = checksum_of(path)
+
+    def _note_database(self, path: str) -> None:
+        """SQLite opens it for writing even to read it. If it has just been written, the clock must move on
+        before the file's time can show whether this call writes it too."""
+        _collect_native_writes()
+        if path not in self._opened_natively and _was_written_since(path, self._began_ns - _TICK_NS):
+            self._unwritten_until[path] = os.lstat(path).st_ctime_ns + 1
+            time.sleep(_TICK_NS / 1e9 * _was_written_since(path, time.time_ns() - _TICK_NS))
 
     def _note_loss(self, path: str, is_removed: bool) -> None:
         _collect_native_writes()
@@ -200,10 +215,27 @@ def note_use_of_an_actor() -> None:
             it._has_others = it.has_used_an_actor = True
 
 
+def watch_reads(listener: Callable[[str], None] | None) -> None:
+    """It gets each path that the script reads, in a checkpoint's function or outside. `None` ends that."""
+    global _on_read
+    if (listener is None) != (_on_read is None):
+        _add_hooks()
+        NativeFiles.note_reads(listener is not None)
+    _on_read = listener
+
+
+def report_native_reads() -> None:
+    if (listener := _on_read) is not None:
+        for path in NativeFiles.note_reads(True):
+            listener(path)
+
+
 @functools.cache
 def _add_hooks() -> None:
-    add_audit_hook(["open", *_TARGETS | _PLACES, *_COMMANDS, *_SENDS], _on_event)
-    add_audit_hook(["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching else None)
+    add_audit_hook(["open", *_TARGETS | _PLACES, *_COMMANDS, *_SENDS, _CONNECT], _on_event)
+    add_audit_hook(
+        ["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching or _on_read else None
+    )
     NativeFiles.call_before_losses(_on_native_loss)
 
 
@@ -213,6 +245,8 @@ def _cover_libraries(_module_count: int) -> None:
 
 
 def _on_event(event: str, args: tuple[Any, ...]) -> None:
+    if (listener := _on_read) and event == "open" and _reads(args[0], args[2], sys._getframe(1)):
+        listener(os.fsdecode(args[0]))
     if not _watching or (event == "open" and not _opens_a_file_for_writing(args[0], args[2])):
         return
     if _is_the_functions_doing(sys._getframe(1)):
@@ -226,6 +260,11 @@ def _on_native_loss(path: str, is_removed: bool) -> None:
     if (os.path.isfile(path) or not os.path.exists(path)) and _is_the_functions_doing(sys._getframe().f_back):
         for it in _watching.copy():
             it._note_native_loss(path, is_removed)
+
+
+def _reads(path: Any, flags: int, frame: FrameType) -> bool:
+    is_for_reading = flags & os.O_ACCMODE != os.O_WRONLY and not isinstance(path, int)
+    return is_for_reading and _is_the_functions_doing(frame)
 
 
 def _opens_a_file_for_writing(path: Any, flags: int) -> bool:
@@ -276,9 +315,9 @@ def _path_of(descriptor: int) -> str:
     return ""
 
 
-def _was_written_since(path: str, began_ns: int) -> bool:
-    with contextlib.suppress(OSError):
-        return os.lstat(path).st_ctime_ns >= began_ns - _TICK_NS
+def _was_written_since(path: str, time_ns: int) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return os.lstat(path).st_ctime_ns >= time_ns
     return False
 
 

@@ -1,12 +1,12 @@
-"""The objects that a saved value shares with the script's globals, as after `self.market = MARKET`.
+"""The objects that a saved value shares with the job's variables, as after `self.market = MARKET`.
 
-A task that changes such a global also changes the value, and a loaded copy would miss that. So **the pickle
-has the way to each such part, and the loaded value gets the global's own** if that equals the saved one.
+A task that changes such a variable also changes the value, and a loaded copy would miss that. So **the pickle
+has the way to each such part, and the loaded value gets the variable's own** if that equals the saved one.
 """
 
-import collections
+import contextlib
 import pickle
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from types import FunctionType
 from typing import Any
 
@@ -14,25 +14,37 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import reach
 from tenure._inspection.modules import ABSENT
+from tenure._script_globals import scripts, shared_parts
+from tenure._values import references
 
-Path = tuple[tuple[str, Any], ...]
-"""Each step is an `item` with its key, or an `attribute` with its name. The first names the global."""
+Way = tuple[str, str, shared_parts.Path]
+"""A module, one of its variables, and the path from there."""
+
+_SCRIPT = "__main__"
 
 
 class Finder:
     """It searches each global once, for all the values of a file."""
 
     def __init__(self) -> None:
-        self._parts: dict[int, tuple[object, reach.Objects]] = {}
+        self._parts: dict[int, tuple[object, set[int], shared_parts.Paths]] = {}
 
-    def paths(self, objects: Collection[object], classes: Collection[type]) -> dict[int, Path]:
-        """By `id`, for each of these objects that is a mutable part of a global which the classes mention."""
-        found, held = dict[int, Path](), set(map(id, objects))
+    def ways(self, objects: Collection[object], classes: Collection[type]) -> dict[int, Way]:
+        """By `id`, for each of these objects that is a mutable part or a view of a variable."""
+        copied, held = scripts.current.copied_parts if scripts.current else {}, {id(it): it for it in objects}
+        found = {key: (*copied[key][1], copied[key][2]) for key in copied.keys() & held.keys()}
         for name, value in globals_of(classes).items():
             if id(value) not in self._parts:
-                self._parts[id(value)] = value, reach.mutable_among(reach.objects_in([value]))
-            if shared := held & self._parts[id(value)][1].keys():
-                found = _paths_to(shared, name, value) | found
+                mutable = set(reach.mutable_among(reach.objects_in([value])))
+                self._parts[id(value)] = value, mutable, shared_parts.Paths(value)
+            _, mutable, paths = self._parts[id(value)]
+            shared = mutable & held.keys() | {
+                id(it) for it in shared_parts.arrays_among(held) if paths.overlapping(it)
+            }
+            own = {key: (_SCRIPT, name, path) for key in shared if (path := paths.to(held[key])) is not None}
+            if shared - own.keys() - reach.objects_in(held[it] for it in own).keys():
+                raise pickle.PicklingError(f"it would be loaded with a copy of a part of {name}")
+            found = own | found
         return found
 
 
@@ -54,38 +66,19 @@ def globals_of(classes: Collection[type]) -> dict[str, object]:
     return found
 
 
-def follow(path: Path, classes: Collection[type]) -> object:
+def follow(way: Way, classes: Collection[type]) -> object:
     """`ABSENT` if it leads nowhere."""
-    part: Any = globals_of(classes)
-    for step in path:
-        part = next((it for each, it in _steps_from(part, step) if each == step), ABSENT)
+    module, name, path = way
+    with contextlib.suppress(AttributeError, KeyError):
+        root = globals_of(classes)[name] if module == _SCRIPT else references.value_at(module, name)
+        return shared_parts.follow(root, path)
+    return ABSENT
+
+
+def follow_as_before_version_5(path: shared_parts.Path, classes: Collection[type]) -> object:
+    """Its first step names a global of the script, and a list's items count like a dict's."""
+    part: object = globals_of(classes)
+    for kind, key in path:
+        is_a_position = kind == "item" and type(part) in (list, tuple) and type(key) is int
+        part = shared_parts.follow(part, (("item at" if is_a_position else kind, key),))
     return part
-
-
-def _paths_to(wanted: set[int], name: str, value: object) -> dict[int, Path]:
-    """Only the outermost need one, since they bring the rest."""
-    found, seen = dict[int, Path](), {id(value)}
-    pending = collections.deque[tuple[Path, object]]([((("item", name),), value)])
-    while pending:
-        path, part = pending.popleft()
-        if id(part) in wanted:
-            found[id(part)] = path
-        for step, inner in _steps_from(part, None):
-            if type(inner) not in reach.ATOMS and id(inner) not in seen:
-                seen.add(id(inner))
-                pending.append(((*path, step), inner))
-    inside = reach.objects_in(it for it in reach.objects_in([value]).values() if id(it) in found)
-    if not wanted <= inside.keys():
-        raise pickle.PicklingError(f"it would be loaded with a copy of a part of {name}")
-    return found
-
-
-def _steps_from(part: Any, only: tuple[str, Any] | None) -> Iterator[tuple[tuple[str, Any], object]]:
-    """With `only`, it may leave out the other steps."""
-    if isinstance(part, dict):
-        keys = part.keys() & {only[1]} if only else (it for it in list(part) if type(it) in reach.ATOMS)
-        yield from ((("item", it), dict.get(part, it)) for it in keys)
-    elif type(part) in (list, tuple):
-        yield from ((("item", at), it) for at, it in enumerate(part))
-    if not reach.is_code(type(part)) and type(attributes := getattr(part, "__dict__", None)) is dict:
-        yield from ((("attribute", name), it) for name, it in list(attributes.items()))

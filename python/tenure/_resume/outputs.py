@@ -6,7 +6,8 @@ actor, in a child that had yet to finish, or in a worker that has not done its e
 
 A file that several names have written is as the last of those left it, and that one may have been lost before
 it could report. Such a file counts as lost only if it is missing, lacks what was appended, or has been
-rewritten by this launch before its first name came up.
+rewritten by this launch before its first name came up. But if the script has read it, the name that had then
+written it last must find it as it left it.
 
 The same goes for an input that the script or a plain task has written. **A value does not stand if this
 launch has given other contents to a file that its own launch wrote and its tasks read.**
@@ -24,13 +25,14 @@ from typing import Any
 
 from tenure._api import runs
 from tenure._code import folders
-from tenure._code.file_states import APPENDED, CONTAINER, READ, FileState, state_of
+from tenure._code.file_states import APPENDED, CONTAINER, READ, UPDATED, WRITTEN, FileState, state_of
 from tenure._native import Client, file_checksum
+from tenure._resume import effects
 from tenure._resume.digests import with_root, without_root
 from tenure._resume.index import Files, Found, Index, add_outputs
 from tenure._resume.values import Folder
 
-_OF_THE_CALL, _READ_PREFIX = "\0call", "read "
+_OF_THE_CALL, _READ_PREFIX, _NEEDED_PREFIX = "\0call", "read ", "the script has read "
 _UNSAVED_WORK = {
     runs.ACTOR: "its tasks have looked up an actor, whose state is not saved",
     runs.CHILD: "one of its tasks has returned while a child of that task was unfinished",
@@ -46,12 +48,14 @@ class Outputs:
         self._folder, self._receipts = folder, dict[str, set[str]]()
         self._names: list[tuple[str, ...]] = [()]
         """By the number that tasks carry, a name with those that it is nested in."""
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._new: dict[str, Files] = {}
         self.writers = set[str]()
         """The names that have written something in this launch, other than by appending to a file."""
         self._written: Files = {}
         """The files that this launch's tasks have written."""
+        self._last_writers: dict[str, tuple[str, ...]] = {}
+        """By file, the names that have last written it, unless the script has read it since."""
         self._shared: dict[str, bool] = {}
         """Whether each is kept. That is decided once, since this launch's tasks go on to write it."""
 
@@ -65,12 +69,13 @@ class Outputs:
         finally:
             self._client.work_for(outer)
 
-    def note(self, number: int, files: list[tuple[str, str | None, Any]], effects: list[str]) -> runs.Answer:
+    def note(self, number: int, files: list[tuple[str, str | None, Any]], others: list[str]) -> runs.Answer:
         """A file that the driver cannot see is some node's own, and is not expected to last.
 
         The answer has the start of this launch, since a task need not report that it has read an older file.
         """
-        seen: Files = {it: None for it in effects if it != runs.ELSEWHERE}
+        seen: Files = {it: None for it in others if it != runs.ELSEWHERE}
+        effects.report_native_reads()
         for path, folder, stored in files:
             if (state := stored and FileState.from_json(stored)) is None or folders.is_same(
                 os.path.dirname(path), folder
@@ -78,11 +83,12 @@ class Outputs:
                 key = without_root(path, self._root)
                 if state is None or state.kind != READ:
                     self._written[key] = seen[key] = state
+                    self._note_writer(key, state, self._names[number])
                 elif key not in self._written and self._is_new(path):
                     # `reruns` answers for the files that names have written.
                     seen[_READ_PREFIX + key] = _with_checksum(path, state)
         with self._lock:
-            if effects or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
+            if others or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
                 self.writers.update(self._names[number])
             add_outputs(self._new, dict.fromkeys(self._names[number] if seen else (), seen))
         return self._began, self._folder.address, _receipts_of(self._folder.path)
@@ -103,27 +109,55 @@ class Outputs:
         )
 
     def take_new(self) -> dict[str, Files]:
+        effects.report_native_reads()
         with self._lock:
             new, self._new = self._new, {}
         return new
 
     def loss_for(self, saved: list[Found]) -> str | None:
         """Why these values of one name cannot be used."""
-        name = saved[0].entry.name.rpartition("\0")[0] or saved[0].entry.name
-        for launch in {it.stamp.launch for it in saved}:
-            for key, state in self._index.outputs.get((launch, name), {}).items():
-                if key in _UNSAVED_WORK:
-                    return _UNSAVED_WORK[key]
-                if key.startswith(runs.EXIT_WORK) and not self._has_receipt(launch, key):
-                    return "the worker of one of its tasks was lost before it had run the job's exit handlers"
-                if state is None:
-                    continue
-                path = with_root(key.removeprefix(_READ_PREFIX), self._root)
-                if state.kind == READ and self._is_rewritten(path, state):
-                    return f"its tasks have read {path}, to which this launch has given other contents"
-                if state.kind != READ and not self._is_kept(key, state):
+        name = name_of(saved)
+        for launch, key, state in self._records_of(saved):
+            if key in _UNSAVED_WORK:
+                return _UNSAVED_WORK[key]
+            if key.startswith(runs.EXIT_WORK) and not self._has_receipt(launch, key):
+                return "the worker of one of its tasks was lost before it had run the job's exit handlers"
+            if state is not None and state.kind != READ:
+                path, is_needed = (
+                    with_root(key, self._root),
+                    name in self._records.get(_NEEDED_PREFIX + key, ()),
+                )
+                if not (state.is_kept_at(path) if is_needed else self._is_kept(key, state)):
                     return f"its tasks have written {path}, which has changed or gone"
+                self._note_writer(key, state, (name,))
         return None
+
+    def has_read_any(self, saved: list[Found]) -> bool:
+        return any(key.startswith(_READ_PREFIX) for _, key, _ in self._records_of(saved))
+
+    def rewritten_input_of(self, saved: list[Found]) -> str | None:
+        for _, key, then in self._records_of(saved):
+            if then is not None and then.kind == READ:
+                path = with_root(key := key.removeprefix(_READ_PREFIX), self._root)
+                now = state_of(path, READ) if self._is_new(path) else None
+                if now is not None and not (then.parts and _with_checksum(path, now).parts == then.parts):
+                    return key
+        return None
+
+    def _records_of(self, saved: list[Found]) -> Iterator[tuple[str, str, FileState | None]]:
+        for launch in {it.stamp.launch for it in saved}:
+            for key, state in self._index.outputs.get((launch, name_of(saved)), {}).items():
+                yield launch, key, state
+
+    def _note_writer(self, key: str, state: FileState | None, names: tuple[str, ...]) -> None:
+        if state is not None and state.kind in (WRITTEN, UPDATED):
+            self._last_writers[key] = names
+            effects.watch_reads(self._note_read)
+
+    def _note_read(self, path: str) -> None:
+        if names := self._last_writers.pop(key := without_root(os.path.realpath(path), self._root), ()):
+            with self._lock:
+                add_outputs(self._new, {it: {_NEEDED_PREFIX + key: None} for it in names})
 
     def rewritten_by(self, name: str) -> str | None:
         """A file that its tasks wrote in an earlier launch, and may now have given other contents."""
@@ -145,13 +179,9 @@ class Outputs:
             found = self._receipts[launch] = set(self._folder.open().names(_receipts_of(launch)))
         return worker in found
 
-    def _is_rewritten(self, path: str, then: FileState) -> bool:
-        now = state_of(path, READ) if self._is_new(path) else None
-        return now is not None and not (then.parts and _with_checksum(path, now).parts == then.parts)
-
     def _is_kept(self, key: str, state: FileState) -> bool:
-        path, records = with_root(key, self._root), self._records[key]
         if key not in self._shared:
+            path, records = with_root(key, self._root), [*self._records[key].values()]
             if all(it == state for _, it in records):
                 return state.is_kept_at(path)
             self._shared[key] = self._is_shared_kept(key, path, records)
@@ -171,14 +201,19 @@ class Outputs:
         return False
 
     @functools.cached_property
-    def _records(self) -> dict[str, list[tuple[bool, FileState | None]]]:
+    def _records(self) -> dict[str, dict[str, tuple[bool, FileState | None]]]:
         """By file, how each name has last left it, and whether that name's value is saved."""
         latest = collections.defaultdict[str, dict[str, tuple[bool, FileState | None]]](dict)
         for (launch, name), files in self._index.outputs.items():
             is_saved = any(it.stamp.launch == launch for it in self._index.latest(name))
             for key, state in () if name.endswith(_OF_THE_CALL) else files.items():
                 latest[key][name] = is_saved, state
-        return {key: list(it.values()) for key, it in latest.items()}
+        return latest
+
+
+def name_of(saved: list[Found]) -> str:
+    """That of the checkpoint, also for the other results that its function keeps."""
+    return saved[0].entry.name.rpartition("\0")[0] or saved[0].entry.name
 
 
 def _receipts_of(launch: str) -> str:

@@ -25,6 +25,8 @@ DESPITE = "files"
 
 _LOST = "destroyed "
 """It stands before the path of a file that a saved task may have written."""
+_INPUT = "read "
+"""It stands before that of a file which a saved task has read, and which has since got other contents."""
 
 _has_had_a_launch = False
 
@@ -99,6 +101,12 @@ class Rewrites:
             self._lease.wait_until_written()
         self._destroyers.add(name)
 
+    def note_other_input(self, name: str, key: str) -> None:
+        """Its task's worker may have cached the old contents, and given those to the tasks of later names."""
+        if self._first_good_launch < self._launch:
+            self._bar(name, _INPUT + key, self._launch)
+            self._lease.append(Segment(writes={name: {_INPUT + key: ("", self._launch)}}))
+
     @functools.cached_property
     def _contents_by_functions(self) -> dict[str, set[str]]:
         contents = dict[str, set[str]]()
@@ -118,6 +126,8 @@ class Rewrites:
                 deed = f"has {path} again"
             elif path.startswith(_LOST):
                 deed = f"has {shown}, which a task may have written"
+            elif path.startswith(_INPUT):
+                deed = f"has had a task {shown}, to which a later launch has given other contents"
             else:
                 deed = f"has written other contents to {shown}"
             self._first_good_launch = launch

@@ -11,6 +11,7 @@ import logging
 import os
 import stat
 import sys
+import threading
 from collections import deque
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
@@ -23,6 +24,8 @@ _DEEPEST = 3
 """A CSV writer or an archive has its file within so many references."""
 _MOST_ITEMS = 16
 """A longer list is data, and would be slow to search at each call."""
+
+_filtering = threading.Lock()
 
 
 class _Position(NamedTuple):
@@ -76,19 +79,24 @@ class Output:
             if stream is not original:
                 streams.watch(stream)
         connections = NativeFiles.count_connections(on_this_thread=True)
-        for handler in handlers:
-            handler.addFilter(self._note_record)
+        _filter(handlers, self._note_record, is_wanted=True)
         try:
             yield
         finally:
-            for handler in handlers:
-                handler.removeFilter(self._note_record)
+            _filter(handlers, self._note_record, is_wanted=False)
             self.has_any |= streams.take_writes({})
             self.has_any &= NativeFiles.count_connections(on_this_thread=True) == connections
 
     def _note_record(self, _: logging.LogRecord) -> bool:
         self.has_any = True
         return True
+
+
+def _filter(handlers: list[logging.Handler], function: Any, is_wanted: bool) -> None:
+    """Each gets a new list. Another thread may be going through the old one, and would skip a filter."""
+    with _filtering:
+        for handler in handlers:
+            handler.filters = [it for it in handler.filters if it != function] + [function] * is_wanted
 
 
 def _may_hold_streams(value: Any) -> bool:

@@ -188,7 +188,10 @@ _MOST_COMPARED = 1 << 16
 def join(copy: object, whereabouts: tuple[Place, Path, int | None, bool]) -> object:
     """Returns what the value is to hold. A driver keeps the copy, as does a task that lacks that part."""
     (place, path, digest, is_used), name = whereabouts, ".".join(whereabouts[0])
-    if (script := scripts.current) is None or script.only_stores_values or declarations.is_local(name):
+    if (script := scripts.current) is None or declarations.is_local(name):
+        return copy
+    if script.only_stores_values:
+        script.copied_parts[id(copy)] = copy, place, path
         return copy
     try:
         root = references.value_at(*place)

@@ -120,6 +120,8 @@ class Script:
         """The globals that the function mentions, whether or not its caller had them."""
         self.only_stores_values = False
         """Whether its function is one with which a saved run writes or compares values."""
+        self.copied_parts: dict[int, tuple[object, tuple[str, str], Any]] = {}
+        """By `id`, the copies that such a function has of modules' parts, with their variables and paths."""
         self.own_keys: dict[int, str] = {}
         """See `keys.note_own`."""
         self.lock = threading.RLock()
