@@ -1,4 +1,4 @@
-"""Versions 2 to 4 are frozen. Never make these samples again: a new format gets new ones beside them.
+"""Versions 2 to 5 are frozen. Never make these samples again: a new format gets new ones beside them.
 
 A `draft` was saved by e592424b, before the last amendments of version 2.
 """
@@ -24,6 +24,7 @@ COMPUTED = {
     "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer"],
     "format-3": ["error", "half batch"],
     "format-4": ["actor", "command", "lost", "other input"],
+    "format-5": ["child", "other day", "status 1", "status 2"],
 }
 
 
@@ -32,6 +33,8 @@ COMPUTED = {
 def test_a_sample_gives_its_scripts_values_and_has_only_some_names_computed(tmp_path, sample):
     """The script checks each value."""
     copy = shutil.copytree(SAMPLES / sample, tmp_path / "sample")
+    for module in copy.glob("*.py.txt"):
+        module.rename(module.with_suffix(""))
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
     launch.succeed()
     assert computed(copy / "run") == COMPUTED[sample], launch.stderr
@@ -86,6 +89,12 @@ def test_each_kind_of_output_is_in_the_sample_of_format_4():
     files = [it for each in documents("format-4/run/*/index/*") for it in each["outputs"].values()]
     kinds = {state and state[0] for it in files for state in it.values()}
     assert kinds == {None, "written", "appended", "updated", "container", "read"}
+
+
+def test_all_that_is_new_in_format_5_is_in_its_sample():
+    stored = b"".join(it.read_bytes() for it in SAMPLES.glob("format-5/run/*/*/*"))
+    keys = "left a child", "left exit work", "the script has read", "behind its handles", "behind its tasks"
+    assert [it for it in (*keys, "appended", "\x04part", '"version":5') if it.encode() not in stored] == []
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():
