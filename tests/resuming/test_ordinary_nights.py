@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.scenes.nights import answer
+from support.scenes.nights import REFUSED, answer
 
 START = """
 import atexit, shutil, sqlite3, tempfile, numpy as np
@@ -187,6 +187,18 @@ names = [tenure.checkpoint(str(it), slow.remote, it) for it in (1, 2)]
 rows = [tenure.get(it) for it in tenure.as_completed(names)]
 print(name("report", tenure.remote(np.sum).remote, np.array(rows if DAY == "Mon" else sorted(rows))))
 """,
+    "the_script_has_a_temporary_folder": """
+print(name("scratch", tenure.remote(os.path.isabs).remote, tempfile.mkdtemp(dir=OUT)))
+""",
+    "a_task_only_reads_a_named_actor": """
+@tenure.remote(num_cpus=0)
+class Quotes:
+    def spot(self):
+        return 5
+quotes = Quotes.options(name="quotes").remote()
+price = tenure.remote(lambda: trace.note("price") and tenure.get(tenure.get_actor("quotes").spot.remote()))
+print(name("price", price.remote), trace.count("price"))
+""",
     "a_function_falls_back_after_an_error": """
 failed = []
 def price():
@@ -211,13 +223,14 @@ OPEN_CASES = {
     for case, bug in [
         ("the_script_drops_a_table", "nights-51"),
         ("a_function_logs_a_request_to_a_report", "resume-52"),
+        ("a_task_only_reads_a_named_actor", "resume-55"),
         ("a_worker_keeps_an_input", "nights-52"),
         ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
         ("a_function_inserts_rows", "nights-54"),
-        ("results_come_in_another_order", "nights-57"),
+        ("the_script_has_a_temporary_folder", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
     ]
-} | {"test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it": "nights-60"}
+}
 
 
 @pytest.mark.parametrize("case", NIGHTS)
@@ -235,3 +248,14 @@ def test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it(night):
     unbroken = night.succeed()
     night.folder = night.folder.rename(night.folder.with_name("second"))
     assert night.succeed() == unbroken
+
+
+def test_a_date_from_before_results_came_in_another_order_is_still_refused(night):
+    night.write(
+        START
+        + """
+[*tenure.as_completed([tenure.checkpoint(it, same.remote, it) for it in "ab"])]
+print(name("report", same.remote, DAY))
+"""
+    )
+    assert [night.succeed(DAY="Mon"), answer(night, DAY="Tue")] == ["Mon", REFUSED]

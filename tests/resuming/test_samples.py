@@ -94,7 +94,9 @@ def test_each_kind_of_output_is_in_the_sample_of_format_4():
 def test_all_that_is_new_in_format_5_is_in_its_sample():
     stored = b"".join(it.read_bytes() for it in SAMPLES.glob("format-5/run/*/*/*"))
     keys = "left a child", "left exit work", "the script has read", "behind its handles", "behind its tasks"
-    assert [it for it in (*keys, "appended", "\x04part", '"version":5') if it.encode() not in stored] == []
+    assert [
+        it for it in (*keys, "appended", "\x04part", "\x04path", '"version":5') if it.encode() not in stored
+    ] == []
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():

@@ -27,11 +27,11 @@ class Explanations:
         self._constants: dict[int, object] = {}
         self._settings: Digests = {}
 
-    def note_constants(self, reach: Reach) -> None:
+    def note_constants(self, settings: Digests) -> None:
         """Call it before anything that may give the script a new value."""
         if not self._may_have_new_values():
             self._constants = {id(it): it for it in _values_of_the_script() if _is_a_distinct_constant(it)}
-            self._settings = reach.settings
+            self._settings = settings
 
     def note_other_changes(self) -> None:
         """A call may have left other values in the script's variables than it did before."""

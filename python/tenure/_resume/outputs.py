@@ -42,9 +42,9 @@ _EXIT_WORK_S = 5.0
 
 
 class Outputs:
-    def __init__(self, client: Client, index: Index, folder: Folder, root: str, began: float) -> None:
+    def __init__(self, client: Client, index: Index, folder: Folder, began: float) -> None:
         """`began` is the start of this launch, in seconds since 1970."""
-        self._client, self._index, self._root, self._began = client, index, root, began
+        self._client, self._index, self._root, self._began = client, index, folder.root, began
         self._folder, self._receipts = folder, dict[str, set[str]]()
         self._names: list[tuple[str, ...]] = [()]
         """By the number that tasks carry, a name with those that it is nested in."""
