@@ -103,6 +103,23 @@ def fetch():
 name("fetch", fetch)
 print(FILE.read_text().count("fetched"))
 """,
+    "a_recording_is_also_in_a_database_in_memory": """
+database = sqlite3.connect(":memory:")
+database.execute("create table t(day)")
+tenure.local("__main__.database")
+def fetch():
+    database.execute("insert into t values(?)", [os.environ["DAY"]])
+    return tenure.put(os.environ["DAY"])
+print((name("fetch", fetch),) == database.execute("select day from t").fetchone())
+""",
+    "a_function_turns_a_total_into_a_float": """
+total = 5
+def add():
+    global total
+    total += 0.0
+    return square.remote(2)
+print(name("add", add), total)
+""",
     "a_function_makes_a_folder": """
 def prepare():
     FILE.mkdir()

@@ -15,25 +15,36 @@ def flush():
         os._exit(1)
     if ROWS and os.environ.get("ENDING") == "raises":
         raise OSError("The disk is full.")
-    with open(os.environ["RUN"] + ".rows", "a") as file:
+    with open(os.environ["ROWS"], "a") as file:
         file.writelines(ROWS)
 """
 
 
-@pytest.mark.parametrize("ending", ["flushes", "dies", "raises"])
-def test_rows_that_wait_for_an_exit_handler_are_written_once(night, ending):
-    (night.folder / "audit.py").write_text(AUDIT)
-    night.write("""
+BOOKS = """
 import audit, contextlib
 tenure.local("audit.ROWS")
 init()
 tenure.get(tenure.checkpoint("book", tenure.remote(audit.book).remote, "a"))
 with contextlib.suppress(tenure.exceptions.ExitHandlerError):
     tenure.shutdown()
-print(open(RUN + ".rows", "a+").tell())
-""")
-    night.succeed(ENDING=ending)
-    assert [night.succeed(), computed(night.address)] == ["1", [] if ending == "flushes" else ["book"]]
+"""
+
+
+def rows_after_two_launches(night, rows, ending):
+    night.write(AUDIT, "audit.py")
+    night.write(BOOKS)
+    night.succeed(ROWS=str(rows), ENDING=ending)
+    night.succeed(ROWS=str(rows))
+    return rows.read_text()
+
+
+def test_rows_that_an_exit_handler_has_written_are_not_written_again(any_night, tmp_path):
+    assert rows_after_two_launches(any_night, tmp_path / "rows", "flushes") == "a"
+
+
+@pytest.mark.parametrize("ending", ["dies", "raises"])
+def test_rows_that_an_exit_handler_has_not_written_are_computed_again(night, tmp_path, ending):
+    assert rows_after_two_launches(night, tmp_path / "rows", ending) == "a"
 
 
 CHILDREN = {

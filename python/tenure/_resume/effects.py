@@ -82,6 +82,10 @@ class Effects:
     def has_any(self) -> bool:
         return self._has_files or self._has_others
 
+    @property
+    def has_unchecked_writes(self) -> bool:
+        return self._streams.has_unchecked_writes
+
     def places_if_only_files(self) -> set[str] | None:
         """`None` unless these, and the files of `take_contents`, show all that the call has done."""
         return self._places if self._has_files and not (self._has_others or self.has_sent) else None

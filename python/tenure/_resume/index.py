@@ -216,6 +216,7 @@ class Index:
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
         self.damaged_files = set[str]()
+        self.present_files = set[str]()
         self.warnings: list[str] = []
         self._storage = storage
         if last is not None:
@@ -314,6 +315,7 @@ class Index:
     def _find_damaged_files(self, folders: set[str]) -> None:
         reported = {name for it in folders for name in self._storage.names(f"{it}/damaged")}
         present = {f"{it}/values/{name}" for it in folders for name in self._storage.names(f"{it}/values")}
+        self.present_files = present
         in_use = {it.file.path for name in self.entries for it in self.latest(name)}
         files = {it.file.path: it.file for each in self.entries.values() for it in each}
         # Once a load has met damage, every value is checked, so that this launch does not fail as well.

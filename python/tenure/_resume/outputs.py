@@ -45,7 +45,7 @@ class Outputs:
     def __init__(self, client: Client, index: Index, folder: Folder, began: float) -> None:
         """`began` is the start of this launch, in seconds since 1970."""
         self._client, self._index, self._root, self._began = client, index, folder.root, began
-        self._folder, self._receipts = folder, dict[str, set[str]]()
+        self._folder = folder
         self._names: list[tuple[str, ...]] = [()]
         """By the number that tasks carry, a name with those that it is nested in."""
         self._lock = threading.RLock()
@@ -88,7 +88,7 @@ class Outputs:
                     # `reruns` answers for the files that names have written.
                     seen[_READ_PREFIX + key] = _with_checksum(path, state)
         with self._lock:
-            if others or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
+            if {runs.ACTOR, runs.ELSEWHERE} & {*others} or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
                 self.writers.update(self._names[number])
             add_outputs(self._new, dict.fromkeys(self._names[number] if seen else (), seen))
         return self._began, self._folder.address, _receipts_of(self._folder.path)
@@ -155,9 +155,10 @@ class Outputs:
             effects.watch_reads(self._note_read)
 
     def _note_read(self, path: str) -> None:
-        if names := self._last_writers.pop(key := without_root(os.path.realpath(path), self._root), ()):
-            with self._lock:
-                add_outputs(self._new, {it: {_NEEDED_PREFIX + key: None} for it in names})
+        with contextlib.suppress(OSError, ValueError):  # It may be no path, or lead nowhere.
+            if names := self._last_writers.pop(key := without_root(os.path.realpath(path), self._root), ()):
+                with self._lock:
+                    add_outputs(self._new, {it: {_NEEDED_PREFIX + key: None} for it in names})
 
     def rewritten_by(self, name: str) -> str | None:
         """A file that its tasks wrote in an earlier launch, and may now have given other contents."""
@@ -173,11 +174,17 @@ class Outputs:
         return False
 
     def _has_receipt(self, launch: str, key: str) -> bool:
-        worker, found = key.removeprefix(runs.EXIT_WORK), self._receipts.get(launch)
-        while found is None or (worker not in found and time.time() < self._began + _EXIT_WORK_S):
-            time.sleep(0 if found is None else 0.1)
-            found = self._receipts[launch] = set(self._folder.open().names(_receipts_of(launch)))
-        return worker in found
+        path, present = (
+            f"{_receipts_of(launch)}/{key.removeprefix(runs.EXIT_WORK)}",
+            self._index.present_files,
+        )
+        while path not in present and time.time() < self._began + _EXIT_WORK_S:
+            try:
+                self._folder.open().read(path)
+                present.add(path)
+            except OSError:
+                time.sleep(0.1)
+        return path in present
 
     def _is_kept(self, key: str, state: FileState) -> bool:
         if key not in self._shared:

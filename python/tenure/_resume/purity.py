@@ -101,7 +101,7 @@ class Before:
         additions = {}
         for name, place in self._reach.variables.added_to.items():
             then, value = self._sizes[name], place.read()
-            if _size_of(value) != then:
+            if (now := _size_of(value)) != then or type(now) is not type(then):
                 is_a_number = type(value) in (int, float) and type(then) in (int, float)
                 additions[name] = (
                     value[then:] if type(value) is list else value - then if is_a_number else None

@@ -39,6 +39,8 @@ class Streams:
 
     def __init__(self, watches_logs: bool = True) -> None:
         self._watches_logs = watches_logs
+        self.has_unchecked_writes = False
+        """Whether one that is no log, and has no file to compare, has been written."""
         self._watched: dict[int, tuple[Any, str | None, _Position | None]] = {}
         """By `id`, each with its position, and with its path unless it has none or is a log."""
 
@@ -57,6 +59,7 @@ class Streams:
         for key, (stream, path, then) in self._watched.items():
             if (now := _position_of(stream)) != then:
                 has_any, self._watched[key] = True, (stream, path, now)
+                self.has_unchecked_writes |= not path and not _is_a_log(stream)
                 if path and then:
                     with contextlib.suppress(OSError):  # It has been removed, or never had a name.
                         contents[path] = _checksum_of_new_part(path, then.size)

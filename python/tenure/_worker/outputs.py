@@ -88,9 +88,11 @@ def report(client: Client, has_exit_work: bool) -> None:
 def write_receipt() -> None:
     """The worker's exit work is done. It tells the storage, since the driver may have died."""
     if _receipt is not None:
-        from tenure._storage import open_address
+        with contextlib.suppress(
+            Exception
+        ):  # Whatever a storage's client raises. Its names are computed again.
+            from tenure._storage import open_address
 
-        with contextlib.suppress(OSError):  # Its names are then computed again.
             if (storage := open_address(_receipt[0])).names(_receipt[1].partition("/")[0]):
                 storage.write(_receipt[1], b"")
 
