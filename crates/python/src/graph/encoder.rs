@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use memchr::memmem;
 use parking_lot::Mutex;
@@ -57,6 +58,7 @@ struct Folded {
     label: u64,
     needs: Option<Py<PyAny>>,
     height: usize,
+    has_root: bool,
 }
 
 /// By address, each value with what it was folded to, or `None` if it is a node.
@@ -72,6 +74,8 @@ struct Memo {
 #[pyclass(module = "tenure._native", frozen)]
 pub struct Encoder {
     roots: Vec<Vec<u8>>,
+    /// It grows whenever a text with one of those goes into a label.
+    pub roots_met: AtomicU64,
     /// The addresses of the objects of which `local` names an attribute.
     exempt: FxHashSet<usize>,
     /// It is never held while Python code runs.
@@ -82,7 +86,7 @@ pub struct Encoder {
 impl Encoder {
     #[new]
     fn new(roots: Vec<Vec<u8>>, exempt: Vec<usize>) -> Self {
-        Self { roots, exempt: exempt.into_iter().collect(), memo: Mutex::default() }
+        Self { roots, roots_met: 0.into(), exempt: exempt.into_iter().collect(), memo: Mutex::default() }
     }
 
     /// Gives `content` the label and the children of these parts, and adds to its needs.
@@ -305,10 +309,13 @@ impl<'a, 'py> Encoding<'a, 'py> {
             Some(plan) if !plan.is_plain && !plan.is_memory => self.fold(part, &plan, depth)?,
             _ => None,
         };
-        let Some(Folded { label, needs, height }) = folded else {
+        let Some(Folded { label, needs, height, has_root }) = folded else {
             reading.children.push((position, part.clone()));
             return Ok(token(b'>', 0));
         };
+        if has_root {
+            self.encoder.roots_met.fetch_add(1, Relaxed);
+        }
         reading.height = reading.height.max(height + 1);
         needs.map(|it| reading.need(it.into_bound(part.py()))).transpose()?;
         Ok(token(b'(', label))
@@ -351,6 +358,7 @@ impl<'a, 'py> Encoding<'a, 'py> {
         };
         let is_in_it = |root: &Vec<u8>| root.len() <= bytes.len() && memmem::find(bytes, root).is_some();
         if may_have_a_root && self.encoder.roots.iter().any(is_in_it) {
+            self.encoder.roots_met.fetch_add(1, Relaxed);
             return self.hash_of_text(self.contents.call_method1("without_root", (text,))?.cast()?, false);
         }
         Ok(xxh3_64(bytes))
@@ -402,9 +410,11 @@ impl<'a, 'py> Encoding<'a, 'py> {
             None => self.contents.call_method1(intern!(py, "parts_of_value"), (value,))?.extract()?,
         };
         let Some(parts) = parts else { return Ok(None) };
+        let roots_met = self.encoder.roots_met.load(Relaxed);
         let mut reading = self.encode(&parts, depth + 1)?;
+        let has_root = self.encoder.roots_met.load(Relaxed) != roots_met;
         needs.map(|it| reading.need(it)).transpose()?;
         let Reading { label, children, needs, height } = reading;
-        Ok(children.is_empty().then(|| Folded { label, needs: needs.map(Bound::unbind), height }))
+        Ok(children.is_empty().then(|| Folded { label, needs: needs.map(Bound::unbind), height, has_root }))
     }
 }

@@ -7,6 +7,8 @@
 mod encoder;
 mod shape;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyFrozenSet, PySet};
@@ -26,6 +28,9 @@ pub struct Graph {
     /// By an object's address, or by the key of the memory under an array.
     nodes: FxHashMap<usize, NodeId>,
     free: Vec<NodeId>,
+    /// Each node whose label has ever had a path relative to one of the job's folders.
+    #[pyo3(get)]
+    with_roots: FxHashSet<NodeId>,
 }
 
 /// They go back to Python to be freed, since that may run any code.
@@ -95,6 +100,7 @@ impl Graph {
                     Ok(parts.try_borrow_mut().map(|mut parts| parts.add(node, it))?)
                 })
             };
+            let roots_met = encoder.get().roots_met.load(Relaxed);
             let plain = encoding.parts_of_plain(&object, &mut hold);
             let (reading, has_notes) = match plain
                 .and_then(|it| it.map(|it| encoding.of_parts(&it)).transpose())
@@ -106,6 +112,9 @@ impl Graph {
                 Err(error) if !error.is_instance_of::<PyException>(py) => return Err(error),
                 _ => (reading_in(&owner.call_method1(intern!(py, "read_other"), (node, &object))?)?, true),
             };
+            if encoder.get().roots_met.load(Relaxed) != roots_met {
+                this.try_borrow_mut()?.with_roots.insert(node);
+            }
             let mut children = Vec::with_capacity(reading.children.len());
             for (position, child) in &reading.children {
                 let is_memory =
@@ -154,7 +163,7 @@ impl Graph {
         parts: Bound<'py, Parts>,
     ) -> PyResult<(Dropped, Bound<'py, Parts>)> {
         let (py, mut guard, mut dropped) = (this.py(), this.try_borrow_mut()?, FxHashMap::default());
-        let Self { shape, entries, nodes, free } = &mut *guard;
+        let Self { shape, entries, nodes, free, .. } = &mut *guard;
         let (is_live, is_watched) = (shape.marked(&roots, &[]), shape.marked(&roots, &constants));
         let is_whole = entries.iter().zip(&is_watched).all(|(entry, &it)| it || entry.is_none());
         for (node, place) in entries.iter_mut().enumerate() {

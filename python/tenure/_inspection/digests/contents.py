@@ -86,6 +86,11 @@ class Contents:
         )
         self._root_pattern = re.compile(f"(?:{'|'.join(map(re.escape, roots))})(?![\\w.-])")
 
+    def adopt(self, other: "Contents") -> None:
+        """Takes what another has found out, whose scope has the same declarations."""
+        self.names, self._layouts = other.names, other._layouts
+        self.has_met_results, self.has_met_finalizers = other.has_met_results, other.has_met_finalizers
+
     def forget_values(self) -> None:
         self.encoder.forget_values(remembers=False)
 

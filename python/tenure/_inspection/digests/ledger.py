@@ -16,15 +16,17 @@ from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._inspection.digests import definitions, footprints, libraries
-from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES
+from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, MemoTable
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
 from tenure._inspection.digests.objects import Node, Objects
 from tenure._inspection.digests.properties import Assignments, OnResult
+from tenure._inspection.digests.reader import Reading
 from tenure._inspection.digests.restoring import Former, is_same
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 from tenure._inspection.digests.variables import Root, Search
 from tenure._inspection.modules import ABSENT
+from tenure._inspection.modules import namespace_of as vars_of
 from tenure._native import Parts, Signs
 
 _MOST_COPIED_BYTES = 64 << 20
@@ -157,6 +159,30 @@ class Ledger:
         return ledger
 
     # What it covers
+
+    def adopt(self, reading: Reading, order: list[str]) -> None:
+        """For a new ledger, so that `open` reads only what has changed since. `order` has its modules."""
+        contents, modules = reading.objects.contents, reading.listing.modules
+        if (
+            contents.scope._replace(roots=(), is_for_calls=False) != self.scope
+            or contents.exemptions != self._objects.contents.exemptions
+            or any(
+                issubclass(it, MemoTable)
+                for it in {id(type(it)): type(it) for it in reading.objects.graph.objects()}.values()
+            )
+        ):
+            return
+        self._objects.adopt(reading.objects)
+        # Whether a module's variable is as local as another's depends on which of the two comes first.
+        if order == [name for name, _ in modules] or not any(reading.listing.local_values.values()):
+            changed = set(reading.namespaces.changed_tags())
+            for name, module in (it for at, it in enumerate(modules) if at not in changed):
+                if not self.scope.is_local(name):  # The reader has not watched that one's namespace.
+                    namespace, roots = vars_of(module), reading.listing.roots[name]
+                    tables = _tables_of(name, namespace, roots)
+                    self._listings[name] = _Listing(
+                        namespace, roots, tables, reading.listing.local_values[name]
+                    )
 
     def open(self, namespaces: Mapping[str, dict[str, Any]]) -> None:
         """Takes these modules' variables as they are now. It reads only what has changed since last time."""

@@ -53,6 +53,25 @@ class Objects:
         self._parts = Parts(())
         self._watched_volatile: list[tuple[Node, Any, _Signature]] = []
 
+    def adopt(self, other: "Adoptable") -> None:
+        """Takes over a graph that was read for calls. It reads again what this scope may read otherwise."""
+        self.graph, self.of_the_script, self.keys = other.graph, other.of_the_script, other.keys
+        self.contents.adopt(other.contents)
+        nodes = [
+            *{
+                *other.volatile,
+                *other.unreadable,
+                *other.caches,
+                *other.without_footprints,
+                *other.graph.with_roots,
+            }
+        ]
+        self._parts = other._parts.without(nodes) if nodes else other._parts
+        self._with_footprints = other._with_footprints
+        for node in nodes:
+            self.drop_notes(node)
+        self._read(nodes)
+
     def node_of(self, obj: object) -> Node | None:
         return self.graph.find(_key_of(obj))
 
@@ -249,6 +268,17 @@ class Objects:
             if libraries.is_frame(type(frame := self.graph[node])):
                 memories = {self.node_of(it) for it in libraries.memory_under_frame(frame)}
                 yield from ((node, it) for it in memories if it is not None)
+
+
+class Adoptable(Objects):
+    """It is read once, and then given to `adopt`, which reads the arrays again."""
+
+    def __init__(self, contents: Contents) -> None:
+        super().__init__(contents, watches=True)
+        self.without_footprints = set[Node]()
+
+    def _add_footprint(self, node: Node, obj: object) -> None:
+        self.without_footprints.add(node)
 
 
 def _keys_of(obj: Any) -> list[object]:

@@ -2,7 +2,7 @@
 
 import functools
 import time
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -12,7 +12,7 @@ from tenure._inspection.digests.comparison import CacheKey, Difference, ModuleDi
 from tenure._inspection.digests.contents import Contents
 from tenure._inspection.digests.descriptions import Outline, outline_of
 from tenure._inspection.digests.libraries import Memory
-from tenure._inspection.digests.objects import Node, Objects
+from tenure._inspection.digests.objects import Adoptable, Node, Objects
 from tenure._inspection.digests.results import CacheCheck, keys_in, results_in
 from tenure._inspection.digests.scope import Scope, namespace_of
 from tenure._inspection.digests.variables import Root, Search
@@ -24,6 +24,15 @@ class _Listing(NamedTuple):
     roots: dict[str, dict[str, Root]]
     local_values: dict[str, set[tuple[str, int]]]
     """By module, the name of each local variable, with the `id` of its value."""
+
+
+class Reading(NamedTuple):
+    """What a worker has read for its proof. Its ledger starts from this, which halves a worker's start."""
+
+    objects: Adoptable
+    listing: _Listing
+    namespaces: Parts
+    """Their tags are the modules' places in the listing."""
 
 
 class Reader:
@@ -124,14 +133,18 @@ class Reader:
                 cache.remove(key)
 
     def read(
-        self, modules: Mapping[str, ModuleType], scope: Scope, like: Mapping[str, ModuleDigest] | None = None
+        self,
+        modules: Mapping[str, ModuleType],
+        scope: Scope,
+        like: Mapping[str, ModuleDigest] | None = None,
+        hand_over: Callable[[Reading], None] | None = None,
     ) -> dict[str, ModuleDigest]:
         """`modules` are in the order of their imports. A variable that is as in `like` gets its outline."""
         namespaces, listed, like = self._namespaces, self._listed, like or self._last
         objects, contents, cached_before = self._objects, Contents(scope), set(self._cached)
         self.clear()  # An interrupted reading must not be built upon.
         if objects is None or not _can_build_on(objects.contents, contents):
-            objects, listed = Objects(contents, self._watches), None
+            objects, listed = Adoptable(contents) if hand_over else Objects(contents, self._watches), None
         objects.read_changed()
         listed = self._list(objects, [*modules.items()], listed, namespaces)
         roots, self._last = listed.roots, like
@@ -153,6 +166,8 @@ class Reader:
                     for key in each:
                         keys.setdefault(key, []).append(table)
                 self.keys, self._listed = keys, listed
+        elif hand_over and type(objects) is Adoptable:
+            hand_over(Reading(objects, listed, self._namespaces))
         if self._objects is None:
             self._namespaces = Parts(())
         return digests
