@@ -1,10 +1,12 @@
 //! The checksum that files are verified with, and folders that no other user controls.
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
@@ -33,6 +35,37 @@ fn hash_file(path: &Path) -> io::Result<u128> {
         let length = chunk.len();
         file.consume(length);
     }
+}
+
+/// Writes `draft`, and renames it to `path`, whose folders it makes. It raises no audit event, since a worker's hooks for
+/// its tasks' writes took longer than unpacking a package did.
+#[pyfunction]
+pub fn replace_file(
+    py: Python<'_>,
+    path: PathBuf,
+    draft: PathBuf,
+    content: &[u8],
+    mode: u32,
+    modified_ns: Option<i64>,
+) -> PyResult<()> {
+    let write = || {
+        path.parent().filter(|it| !it.is_dir()).map(fs::create_dir_all).transpose()?;
+        let mut file = File::create(&draft)?;
+        file.write_all(content)?;
+        file.set_permissions(Permissions::from_mode(mode))?;
+        if let Some(ns) = modified_ns {
+            let offset = Duration::from_nanos(ns.unsigned_abs());
+            file.set_modified(if ns < 0 { UNIX_EPOCH - offset } else { UNIX_EPOCH + offset })?;
+        }
+        drop(file);
+        fs::rename(&draft, &path)
+    };
+    py.detach(|| write().inspect_err(|_: &io::Error| _ = fs::remove_file(&draft))).map_err(|error| {
+        let number = error.raw_os_error().unwrap_or(libc::EIO);
+        let text = io::Error::from_raw_os_error(number).to_string();
+        let reason = text.split(" (os error").next().unwrap_or_default().to_owned();
+        PyOSError::new_err((number, reason, path.into_os_string()))
+    })
 }
 
 /// An `O_PATH` descriptor of a folder that only root, this user, `user` and `group` can change or replace.

@@ -107,6 +107,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(files::make_private_folder, module)?)?;
     module.add_function(wrap_pyfunction!(files::open_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::real_path, module)?)?;
+    module.add_function(wrap_pyfunction!(files::replace_file, module)?)?;
     module.add_function(wrap_pyfunction!(files::open_trusted_folder, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;

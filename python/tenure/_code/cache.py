@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from tenure._code import folders
-from tenure._native import make_private_folder, open_trusted_folder
+from tenure._native import make_private_folder, open_trusted_folder, replace_file
 
 _DISK_LIMIT_BYTES = 2 << 30
 _MEMORY_LIMIT_BYTES = 64 << 20
@@ -146,17 +146,7 @@ class Slot:
     def write(self, name: str, content: bytes, mode: int = 0o644, modified_ns: int | None = None) -> None:
         """Replaces a file in one step, since other workers may be reading it."""
         path, draft = f"{self.by_descriptor}/{name}", f"{self.by_descriptor}/draft-{os.urandom(8).hex()}"
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        try:
-            with open(draft, "wb") as file:
-                file.write(content)
-                os.fchmod(file.fileno(), mode)
-            if modified_ns is not None:
-                set_time(draft, modified_ns)
-            os.replace(draft, path)
-        except BaseException:
-            remove(draft)
-            raise
+        replace_file(path, draft, content, mode, modified_ns)
 
 
 def set_time(path: str, modified_ns: int) -> None:

@@ -184,8 +184,9 @@ def _read_file(folder: str) -> Declared:
     if not os.path.isfile(path := os.path.join(folder, FILE)):
         return Declared()
     try:
-        with open(path, encoding="utf-8-sig") as file:
-            table = tomllib.loads(file.read())
+        # The codec "utf-8-sig" would be imported here, and a worker reads its modules after any import.
+        with open(path, encoding="utf-8") as file:
+            table = tomllib.loads(file.read().removeprefix("\ufeff"))
     except ValueError as error:
         raise ValueError(f"{path} is not TOML in UTF-8: {error}") from None
     if unknown := sorted(table.keys() - set(Declared._fields)):
