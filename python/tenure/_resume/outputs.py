@@ -88,7 +88,9 @@ class Outputs:
                     # `reruns` answers for the files that names have written.
                     seen[_READ_PREFIX + key] = _with_checksum(path, state)
         with self._lock:
-            if {runs.ACTOR, runs.ELSEWHERE} & {*others} or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
+            if {runs.ACTOR, runs.ELSEWHERE} & {*others} or any(
+                state is None or state[0] not in (APPENDED, READ) for *_, state in files
+            ):
                 self.writers.update(self._names[number])
             add_outputs(self._new, dict.fromkeys(self._names[number] if seen else (), seen))
         return self._began, self._folder.address, _receipts_of(self._folder.path)
