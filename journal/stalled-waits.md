@@ -22,6 +22,24 @@ Treating it as unready was tried first, and undone, because the acceptance test 
 A second attempt made `wait` raise `OwnerLostError` only if the owner may return (a37bc36a and 8388056a). All 34 frozen scenarios passed, since their owners are certainly dead, and it mended S40 too.
 But `its_borrowers_are_told` applies the same frozen check to a driver whose machine loses power, which looks like one that is paused. That test failed. Polls raised too, which they must not. So it was undone.
 
+### Why no runtime could do better
+
+Three things are required, and each was released in b2aa64cc.
+
+1. When an owner dies, a `wait` for its handle *returns* that handle within 10 s. The frozen judge `require_owner_lost` demands that, and fails a `wait` that raises or goes on.
+   Promise 4 and the reference make no exception for an owner that is a driver, or for a death with no packet, and `its_borrowers_are_told` applies that judge to such a death.
+2. A driver that was only paused or cut off carries on, and all of its own handles read right.
+3. A submitted task runs at least once (promise 5).
+
+Driver A submits a task that only one node fits, and lends its handle to driver B, which waits for it. That node has not joined yet, so no runtime can have run the task.
+In the first history A's machine then loses power. In the second it is cut off for 15 s, and the node joins as the cut ends.
+
+For 15 s, every message that B, the head or any node receives is the same in both. By (1), B's `wait` returns the handle within 10 s in the first history, so it does in the second too.
+By (2) and (3), the task then runs in the second, after that `wait` has returned. Having another process keep the task's recipe changes nothing, since the task cannot start in those 10 s.
+
+So `wait` cannot promise that a failed handle's task will never run. No value is wrong: `get` on that handle raises an `OwnerLostError` that says it is provisional, or gives the right value.
+A runtime could raise from `wait` only by giving up (1), which would break programs that call `wait` and then catch the error of `get`, as the judge does.
+
 A loop of short waits never hears that a *task* has stalled (seeds-51).
 
 ## Tests that changed
