@@ -33,7 +33,7 @@ pub use footprint::Footprint;
 pub use heap::trim_heap;
 pub use parity::Parity;
 pub use ring::Ring;
-pub use scheduling::set_idle_class;
+pub use scheduling::{process_group, set_idle_class};
 pub use trusted::{Team, Trusted};
 pub use turnstile::Turnstile;
 pub use views::{PrivateMapping, UserView};

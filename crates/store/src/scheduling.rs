@@ -10,3 +10,9 @@ pub fn set_idle_class(thread: i32, is_idle: bool) -> io::Result<()> {
     let result = unsafe { libc::sched_setscheduler(thread, class, &libc::sched_param { sched_priority: 0 }) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
+
+/// A process's group, which is 0 if that began outside this container. `rustix` does not allow for that.
+pub fn process_group(pid: u32) -> Option<u32> {
+    // SAFETY: it takes no pointer.
+    u32::try_from(unsafe { libc::getpgid(pid.cast_signed()) }).ok()
+}

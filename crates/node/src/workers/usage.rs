@@ -1,13 +1,14 @@
 //! How much memory each worker has, with the processes that its tasks started.
 //!
 //! A worker's subprocesses are the members of its process group, and all that descend from one. Only a process
-//! that has both left the group and lost its parent is missed.
+//! that has both left the group and lost its parent is missed, with its descendants.
 
 use std::fs;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tenure_store::process_group;
 
 use crate::{memory, since_boot};
 
@@ -43,9 +44,10 @@ pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
     subprocesses(workers).into_iter().map(|(worker, found)| (worker, usage(worker, found))).collect()
 }
 
-/// The subprocesses of each of these workers, by its pid. It reads the machine's whole table of processes.
+/// The subprocesses of each of these workers, by its pid.
 pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
-    let all: FxHashMap<_, _> = all_pids().filter_map(Process::read).map(|it| (it.pid, it)).collect();
+    let pids = relatives(workers).unwrap_or_else(|| all_pids().collect());
+    let all: FxHashMap<_, _> = pids.into_iter().filter_map(Process::read).map(|it| (it.pid, it)).collect();
     let mut found: FxHashMap<_, _> = workers.iter().map(|&pid| (pid, Vec::new())).collect();
     for process in all.values() {
         // The table was not read at one instant, so with reused pids it could have a cycle.
@@ -56,6 +58,31 @@ pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
         }
     }
     found
+}
+
+/// The workers and their subprocesses, or `None` if this kernel does not list a process's children.
+///
+/// Reading every process instead would cost each node of a machine in proportion to the number of its nodes.
+fn relatives(workers: &[u32]) -> Option<FxHashSet<u32>> {
+    fs::metadata("/proc/thread-self/children").ok()?;
+    // A process that loses its parent is adopted by one of this node's ancestors, or by the first process.
+    let ancestors = std::iter::successors(Some(std::process::id()), |&pid| Some(Process::read(pid)?.parent));
+    let adopted = ancestors.take_while(|&pid| pid > 1).chain([1]).flat_map(children);
+    let is_in_group = |&pid: &u32| process_group(pid).is_some_and(|group| workers.contains(&group));
+    let mut frontier: Vec<_> = adopted.filter(is_in_group).chain(workers.iter().copied()).collect();
+    let mut found = FxHashSet::default();
+    while let Some(pid) = frontier.pop() {
+        if found.insert(pid) {
+            frontier.extend(children(pid));
+        }
+    }
+    Some(found)
+}
+
+fn children(pid: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(|child| child.parse().ok()).collect()
 }
 
 /// The CPU time that a worker and its subprocesses have used. `None` once the worker has exited.
@@ -140,5 +167,30 @@ impl Process {
         let pidfd =
             Pid::from_raw(self.pid.cast_signed()).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         pidfd.is_some_and(|pidfd| self.is_alive() && pidfd_send_signal(pidfd, signal).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+    use std::os::unix::process::CommandExt;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_workers_orphan_and_its_child_in_another_session_are_found_and_no_stranger_is_read() {
+        let script = "exec 3<&0; (cat <&3 & echo $!); setsid cat <&3 & echo $!; exec cat";
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut worker = command.spawn().unwrap();
+        let lines = BufReader::new(worker.stdout.take().unwrap()).lines().take(2);
+        let mut started: FxHashSet<u32> = lines.map(|line| line.unwrap().parse().unwrap()).collect();
+
+        let found = subprocesses(&[worker.id()])[&worker.id()].iter().map(Process::pid).collect();
+        assert_eq!(started, found);
+        started.insert(worker.id());
+        assert!(relatives(&[worker.id()]).is_none_or(|read| read == started));
+        worker.wait().unwrap();
     }
 }
