@@ -40,6 +40,9 @@ By (2) and (3), the task then runs in the second, after that `wait` has returned
 So `wait` cannot promise that a failed handle's task will never run. No value is wrong: `get` on that handle raises an `OwnerLostError` that says it is provisional, or gives the right value.
 A runtime could raise from `wait` only by giving up (1), which would break programs that call `wait` and then catch the error of `get`, as the judge does.
 
+A second reader could not refute this. They noted that the frozen scenarios themselves silence only a worker's node, so (1) holds for a driver by promise 4 and the released test.
+The proof shows that the promise cannot be made. It does not show that every such task had to run late: a runtime that copied each lent recipe to another node could start some of them sooner.
+
 A loop of short waits never hears that a *task* has stalled (seeds-51).
 
 ## Tests that changed

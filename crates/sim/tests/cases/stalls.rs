@@ -215,7 +215,7 @@ fn the_reader_of_a_task_that_waits_for_a_stalled_child_is_told_in_time() {
     });
 }
 
-/// Open: seeds-3. The lender's task can run only after its pause, and the other driver's `wait` returns before that.
+/// The limit seeds-3. The lender's task can run only after its pause, and the other driver's `wait` returns before that.
 #[test]
 #[should_panic(expected = "seeds-3")]
 fn a_wait_returns_no_task_of_a_silent_owner_that_runs_later() {
