@@ -1,8 +1,9 @@
 //! The naive, all-seeing record of what really happened, against which the cores are judged.
 //!
 //! It learns from the fake processes and the fake shell, and not from a core's tables. It asks a core only
-//! for what is being judged (what it counts as held, and what is in its memory), which tasks are pending, and
-//! which nodes it avoids.
+//! for what is being judged (what it counts as held, and what is in its memory), which tasks are pending,
+//! which nodes it avoids, and which copies it has freed. So a core that wrongly frees a task's input also hides
+//! that the task starves.
 
 mod actors;
 mod attempts;
@@ -161,6 +162,8 @@ struct Entry {
 struct Read {
     results: Vec<ResultId>,
     asked: Time,
+    /// Its process was an actor then, or was running a task that had used one.
+    has_state: bool,
 }
 
 #[derive(Default)]
@@ -240,7 +243,7 @@ impl Oracle {
         // What an actor submits ends with its process, and has no parent.
         let parent = parent.filter(|_| !self.actors.is_actor(id.owner));
         if submission.task.duty != Duty::Task {
-            self.used_actors(id.owner, env.now());
+            self.used_actors(id.owner);
         }
         let parents_run = parent.and_then(|parent| {
             self.call_of(parent)?.attempts.borrow().runs.iter().rposition(|run| run.worker == id.owner)
@@ -573,7 +576,8 @@ impl Oracle {
     }
 
     pub fn asked(&mut self, reader: OwnerId, request: RequestId, results: Vec<ResultId>, env: &Env) {
-        self.reads.insert((reader, request), Read { results, asked: env.now() });
+        self.reads
+            .insert((reader, request), Read { results, asked: env.now(), has_state: self.has_state(reader) });
     }
 
     /// Judges the answer to a `Get`, all but its bytes. Gives the first result that was asked for.

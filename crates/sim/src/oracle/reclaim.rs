@@ -275,8 +275,11 @@ impl Oracle {
             // One that nobody has read is to run all the same, and waits for a node that may come back with its input.
             let awaits_copy = || {
                 let inputs = call.inputs.iter().flat_map(|&input| self.lineage_of(input));
-                self.history.stopped.values().any(|&at| since - at < EXPECTED_BACK_FOR)
-                    && inputs.filter_map(|it| self.call(it)).any(|maker| self.has_differed(maker))
+                inputs
+                    .filter(|&input| self.call(input).is_some_and(|maker| self.has_differed(maker)))
+                    .flat_map(|input| self.nodes_that_had(input))
+                    .filter_map(|node| self.history.stopped.get(&node))
+                    .any(|&at| since - at < EXPECTED_BACK_FOR)
             };
             if call.outputs().any(|output| live.contains(&output)) || awaits_copy() {
                 live.extend(with_inside(call.handles().collect()));

@@ -214,7 +214,8 @@ impl Workload {
             duty: Duty::Call,
             nature: Nature::Random,
             needs: Resources::default(),
-            max_retries: any_limit(rng),
+            // One that kills its own actor would otherwise never end.
+            max_retries: any_limit(rng).or(steps.iter().any(|it| matches!(it, Step::Kill(..))).then_some(4)),
             backup: BackupRule::Never,
             ..Task::new(steps, vec![self.contents(rng)])
         };

@@ -33,8 +33,8 @@ pub(super) struct Actors {
     kills: Vec<ActorId>,
     /// Those that have been found or called from outside the family of the task that created them.
     shared: FxHashSet<ActorId>,
-    /// When each worker's running task first used an actor.
-    first_use: FxHashMap<OwnerId, Time>,
+    /// The workers whose running tasks have used an actor.
+    with_state: FxHashSet<OwnerId>,
     /// The tasks that have ever done so.
     users: FxHashSet<TaskId>,
     order: order::Order,
@@ -84,9 +84,9 @@ impl Oracle {
     }
 
     /// The process creates, calls, finds or kills an actor.
-    pub fn used_actors(&mut self, process: OwnerId, now: Time) {
+    pub fn used_actors(&mut self, process: OwnerId) {
         if let Some(&task) = self.running.get(&process) {
-            self.actors.first_use.entry(process).or_insert(now);
+            self.actors.with_state.insert(process);
             self.actors.users.insert(task);
         }
     }
@@ -114,12 +114,12 @@ impl Oracle {
 
     /// The worker has begun a task, which may be a life.
     pub fn check_life_begins(&mut self, call: &Call, worker: OwnerId, env: &mut Env) -> Checked {
-        self.actors.first_use.remove(&worker);
+        self.actors.with_state.remove(&worker);
         if !call.is_life() {
             return Ok(());
         }
         self.actors.lives.insert(worker, call.id);
-        self.used_actors(worker, env.now());
+        self.used_actors(worker);
         let has_served = self.servers_of(call).next().is_some();
         env.coverage.count(if has_served { "actor: restarted" } else { "actor: started" });
         self.check_is_built_alone(call, worker, env)

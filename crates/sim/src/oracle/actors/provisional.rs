@@ -33,12 +33,7 @@ impl Oracle {
             return Ok(false);
         }
         let result = read.results[0];
-        ensure!(
-            !self.has_state(reader, read) || is_passed_on,
-            StateSeesNoGuess,
-            result,
-            "{reader:?} is shown {failure:?}"
-        );
+        ensure!(!read.has_state || is_passed_on, StateSeesNoGuess, result, "{reader:?} is shown {failure:?}");
 
         let is_of_silence = matches!(failure.cause, Cause::OwnerLost | Cause::ActorUnavailable { .. });
         if !(is_of_silence || failure.is_shelved)
@@ -66,9 +61,8 @@ impl Oracle {
         Ok(true)
     }
 
-    fn has_state(&self, reader: OwnerId, read: &Read) -> bool {
-        self.running.contains_key(&reader)
-            && self.actors.first_use.get(&reader).is_some_and(|&since| since <= read.asked)
+    pub(in crate::oracle) fn has_state(&self, reader: OwnerId) -> bool {
+        self.running.contains_key(&reader) && self.actors.with_state.contains(&reader)
     }
 
     /// The contract has code with state wait until the loss of an owner is final. Any other reader is owed its error at once.
@@ -79,7 +73,7 @@ impl Oracle {
         owner: OwnerId,
         env: &Env,
     ) -> Time {
-        let stopped = self.history.stopped.get(&owner.node).filter(|_| self.has_state(reader, read));
+        let stopped = self.history.stopped.get(&owner.node).filter(|_| read.has_state);
         let Some(&stopped) = stopped else { return Time::default() };
         let verdict = self.history.declared_at(owner.node).filter(|&at| at >= stopped).unwrap_or(env.now());
         let heard = verdict.max(env.troubles.hindered_until(&[Site::Head, Site::Node(reader.node)]));

@@ -26,7 +26,7 @@ impl Thread {
         client: &mut Client,
         scene: &mut Scene,
     ) {
-        scene.oracle.used_actors(client.id, scene.env.now());
+        scene.oracle.used_actors(client.id);
         let actor = claim.as_ref().map(|handle| ActorId::of_first_output(handle.result));
         let question =
             Box::new((name, actor.map(|actor| NamedActor { actor, description: Blob::default() })));

@@ -289,7 +289,7 @@ impl Thread {
             Step::Find(ref name) => self.ask_for_name(name.clone(), None, client, scene),
             Step::Kill(pick, how) => {
                 let actor = TaskId::of_first_output(self.row.result(pick)?);
-                scene.oracle.used_actors(client.id, scene.env.now());
+                scene.oracle.used_actors(client.id);
                 scene.oracle.asked_to_kill(actor);
                 client.send(Request::Actor(ActorRequest::Kill(actor, how)), scene.env);
             }
