@@ -80,7 +80,7 @@ pub(crate) use loss_rate::LossRate;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
-pub(crate) use replication::{Outputs, Replay, Replication};
+pub(crate) use replication::{Outputs, Replication, replay_of_inputs};
 pub(crate) use scheduler::{Capacity, Choice, Prospect, Scheduler};
 pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

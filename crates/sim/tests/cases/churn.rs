@@ -37,6 +37,39 @@ fn a_shuffle_ends_though_its_blocks_are_lost_faster_than_they_are_made() {
     }
 }
 
+/// Each task reads a block of every task of the round before. With no losses it takes 12 s.
+fn exchanges() -> Script {
+    const WIDTH: usize = 8;
+    const ROUNDS: usize = 6;
+    let block = |round, task, part| (round * WIDTH + task) * WIDTH + part;
+    let mut steps = Vec::new();
+    for (round, part) in (0..ROUNDS).flat_map(|round| (0..WIDTH).map(move |part| (round, part))) {
+        let column = Vec::from_iter((0..WIDTH).filter(|_| round > 0).map(|it| block(round - 1, it, part)));
+        steps.push(submit(anywhere(2.0, WIDTH, LARGE), &column, &[]));
+        steps.extend(column.into_iter().map(release));
+    }
+    steps.push(Step::Get((0..WIDTH).map(|task| Pick::At(block(ROUNDS - 1, task, 0))).collect()));
+    let mut script = Script::new(WIDTH, steps);
+    for node in &mut script.0.nodes[1..] {
+        (node.resources.cpu, node.store_bytes) = (tenure_core::UNIT, 8 << 30);
+    }
+    script
+}
+
+#[test]
+fn rounds_of_exchanges_go_on_from_replicas_while_nodes_are_being_lost() {
+    for (manner, limit_s) in [(Manner::Plain, 1), (Manner::Silent, 1)] {
+        let lose =
+            |script: Script, turn: usize| script.at(4.7 * turn as f32 - 2.0, crash(1 + 7 * turn % 8, manner));
+        let report = passes(&(1..7).fold(exchanges(), lose).0);
+        eprintln!(
+            "TOOK {:?} {limit_s} {:?}",
+            report.took,
+            ["task: run again", "message: replicate"].map(|it| report.coverage.total(it))
+        );
+    }
+}
+
 #[test]
 fn a_shuffle_that_loses_nothing_copies_nothing_more() {
     let drain = Fault::Drain { slot: 1, restart_after: Duration::from_secs(1) };

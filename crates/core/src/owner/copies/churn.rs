@@ -1,15 +1,15 @@
-//! More [replicas](super::replicas) for a job that is losing nodes. It does nothing before the job's first loss.
+//! How likely a job's nodes are to be lost, and when its values are looked at again for that reason.
 //!
 //! A task with many inputs needs them all at once. If they are lost faster than they are made again, it never starts.
-//! So a held value gets a replica once the risk that it has run is worth a copy, and a replica that is lost is replaced.
+//! So while nodes are at risk, a value can come to need a [replica](super::replicas) as it ages, and a lost replica is replaced.
 
 use std::time::Duration;
 
-use super::replicas;
-use super::requests::{self, Search};
+use super::replicas::review;
 use super::walk::Walk;
+use crate::context::Context;
 use crate::owner::state::OwnerState;
-use crate::policy::{LossRate, Outputs};
+use crate::policy::LossRate;
 use crate::services::Services;
 use crate::{NodeId, Seq, Time};
 
@@ -23,11 +23,19 @@ const FEWEST_LOOKS_PER_TICK: usize = 256;
 const MOST_LOOKS_PER_TICK: usize = 4096;
 const HIGH_RATE_PER_S: f64 = 0.01;
 
+/// The least chance that a spot node is lost in the next second. It is 5% an hour.
+const SPOT_RISK_PER_S: f64 = 0.05 / 3600.0;
+
+/// From this rate of loss, which is 1% a minute, a silent node is more likely to be lost than to have stalled.
+const IMPATIENT_FROM_PER_S: f64 = 0.01 / 60.0;
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Churn {
-    pub rate: LossRate,
+    rate: LossRate,
     /// As of the last tick or loss.
     per_second: Option<f64>,
+    /// Whether a spot node has made any of the owner's stored values.
+    uses_spot: bool,
     /// The last node whose loss was counted.
     counted: Option<NodeId>,
     pass: Option<Pass>,
@@ -45,6 +53,26 @@ struct Pass {
     /// A node has been lost, and with it any request for a replica. Otherwise a missing replica was refused or dropped
     /// for lack of room, and another would be too.
     asks_again: bool,
+}
+
+impl Churn {
+    /// The node has made a stored value.
+    pub(super) fn on_stored(&mut self, node: NodeId, services: &Services) {
+        self.rate.on_stored(services.cx.now);
+        self.uses_spot = self.uses_spot || services.placement.policy.is_spot(node);
+    }
+
+    /// The chance that the node is lost in the next second.
+    pub(super) fn risk_of(&self, node: NodeId, services: &Services) -> f64 {
+        let is_spot = self.uses_spot && services.placement.policy.is_spot(node);
+        self.per_second.unwrap_or(0.0).max(if is_spot { SPOT_RISK_PER_S } else { 0.0 })
+    }
+
+    /// Whether a suspect may well come back before its values could be rebuilt.
+    pub fn is_worth_waiting_for(&self, node: NodeId, Context { suspicion, now, .. }: &Context) -> bool {
+        let is_calm = self.per_second.is_none_or(|rate| rate < IMPATIENT_FROM_PER_S);
+        suspicion.may_have_stalled(node, *now) && (is_calm || suspicion.may_be_cut_with_head(node, *now))
+    }
 }
 
 /// A dead node's copy has been forgotten. A node that has drained, or has only read values, has no first copies.
@@ -68,7 +96,7 @@ pub(super) fn on_copy_lost(
 pub(super) fn tick(OwnerState { churn, results, .. }: &mut OwnerState, Services { cx, .. }: &Services) {
     // More copies would add to the load that makes nodes look lost.
     churn.per_second = churn.rate.per_second(cx.now).filter(|_| !cx.suspicion.is_fleet_overloaded(cx.now));
-    let Some(losses_per_s) = churn.per_second else { return };
+    let Some(losses_per_s) = churn.per_second.or(churn.uses_spot.then_some(SPOT_RISK_PER_S)) else { return };
     let mut suspects: Vec<_> = cx.suspicion.suspects().collect();
     suspects.sort_unstable();
     let new = suspects.iter().filter(|node| churn.suspects.binary_search(node).is_err());
@@ -98,33 +126,4 @@ pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) ->
         (None, _) => churn.pass = None,
     }
     true
-}
-
-/// Asks for a replica of a held value that has one copy within reach, if that is worth its cost.
-fn review(state: &mut OwnerState, seq: Seq, asks_again: bool, services: &mut Services) {
-    let Some(losses_per_s) = state.churn.per_second else { return };
-    let Some((entry, stored)) = state.results.get(seq).and_then(|it| Some((it, replicas::rebuildable(it)?)))
-    else {
-        return;
-    };
-    let mut readable = stored.copies.iter().filter(|&&node| stored.is_readable_on(node, &services.cx));
-    let (Some(&only), None) = (readable.next(), readable.next()) else { return };
-    let Some(task) = state.results.task_of(seq).and_then(|task| state.tasks.get(task)) else { return };
-    let is_due = if stored.is_replicated {
-        asks_again
-    } else {
-        let outputs = Outputs::new(task.template.returns.into(), task.first_run.output_bytes());
-        let chance = losses_per_s * (services.cx.now - task.first_run.ended()).as_secs_f64();
-        outputs.are_worth_insuring(entry.replay_us, chance)
-    };
-    let copy = Outputs::new(1, stored.size);
-    if is_due
-        && only != services.cx.me.node
-        && state.replication.can_insure(copy)
-        && let Some(choice) =
-            requests::choose(state, seq, Search::Neighbours, Some(only), |it| it == only, services)
-    {
-        state.replication.on_insuring(copy);
-        replicas::replicate(state, seq, choice.node, &mut services.cx);
-    }
 }

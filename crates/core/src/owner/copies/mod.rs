@@ -9,7 +9,7 @@
 //! | `dropped`, `missing` | doubted values that only recipes need, and those whose copies may yet turn up |
 //! | `deferring` | the steps of a chain, which mostly need none |
 //! | `mirrors`, `replicas` | spare copies against a damaged disk, and against a long rebuild |
-//! | `churn`, `restart_points`, `walk` | more replicas, for a job that is losing nodes and for a coupled job |
+//! | `churn`, `restart_points`, `walk` | the risk of each node, and a coupled job's replicas on its owner's node |
 //! | `draining`, `slow_sources`, `parking` | copies on a node that is leaving or slow, and those that only silent nodes hold |
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its

@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::starting;
-use crate::policy::{Outputs, Replay};
+use crate::policy::{Outputs, Replication, replay_of_inputs};
 use crate::services::Services;
 use crate::work::take_steps;
 use crate::{CopyPurpose, NodeId, Output, Seq, TaskSeq};
@@ -35,7 +35,7 @@ pub(in crate::owner) fn on_made(
 ) {
     state.replication.on_ran(ran_us);
     if returned.iter().any(|output| output.stored_bytes() > 0) {
-        state.churn.rate.on_stored(services.cx.now);
+        state.churn.on_stored(runner, services);
         let order = restart_points::order_after(state.tasks.task(seq).needed(), &state.results);
         replicate_if_due(state, seq, runner, (ran_us, order), services);
         restart_points::on_made(state, seq, order, services);
@@ -49,35 +49,64 @@ fn replicate_if_due(
     (ran_us, order): (u32, u8),
     services: &mut Services,
 ) {
-    let OwnerState { results, tasks, replication, .. } = state;
+    let OwnerState { results, tasks, .. } = state;
     let task = tasks.get(seq).expect("an attempt of it is ending");
     let inputs = task.needed().iter().filter_map(|&input| results.own(input));
     let with_recipes = inputs.filter(|input| input.output.is_some() && !input.is_doubted);
-    let replay = Replay::new(with_recipes.map(|input| (input.replay_us, input.retains)), ran_us);
-    let mut outputs = Outputs::default();
+    let inputs_us = replay_of_inputs(with_recipes.map(|input| (input.replay_us, input.retains)));
+    let mut outputs = Outputs { inputs_us, own_us: ran_us, ..Outputs::default() };
     for result in task.outputs(seq) {
         let Some(entry) = results.get_mut(result).filter(|entry| !entry.is_replicated()) else { continue };
-        entry.change(|it| it.replay_us = replay.total_us());
+        entry.change(|it| it.replay_us = outputs.replay_us());
         entry.order = order;
         if let Some(stored) = at_risk(entry) {
             outputs.count += 1;
             outputs.bytes += stored.size;
-            outputs.are_awaited |= entry.task_holds > 0;
+            outputs.readers += u64::from(entry.task_holds);
             outputs.are_held |= entry.holds > entry.task_holds;
         }
     }
-    // A copy on the owner's node lasts as long as the owner does.
-    if runner == services.cx.me.node || !replication.is_due(&replay, outputs) {
-        return;
+    if Replication::decide(&outputs, state.churn.risk_of(runner, services)) {
+        let due = task.outputs(seq).filter(|&result| results.get(result).and_then(at_risk).is_some());
+        let due: Vec<_> = due.collect();
+        replicate_near(state, &due, outputs.bytes, runner, services);
     }
-    let mut due = task.outputs(seq).filter(|&result| results.get(result).and_then(at_risk).is_some());
-    let first = due.next().expect("some output is at risk");
-    let due: Vec<_> = [first].into_iter().chain(due).collect();
-    let choice =
-        requests::choose(state, first, Search::Neighbours, Some(runner), |it| it == runner, services);
-    if let Some(choice) = choice {
-        state.replication.on_replicating(outputs);
-        due.into_iter().for_each(|result| replicate(state, result, choice.node, &mut services.cx));
+}
+
+/// Looks again at a held value that has one copy within reach. `asks_again` replaces a replica that is missing.
+pub(super) fn review(state: &mut OwnerState, seq: Seq, asks_again: bool, services: &mut Services) {
+    let Some((entry, stored)) = state.results.get(seq).and_then(|it| Some((it, rebuildable(it)?))) else {
+        return;
+    };
+    let mut readable = stored.copies.iter().filter(|&&node| stored.is_readable_on(node, &services.cx));
+    let (Some(&only), None) = (readable.next(), readable.next()) else { return };
+    let Some(task) = state.results.task_of(seq).and_then(|task| state.tasks.get(task)) else { return };
+    // Its siblings are taken to be like it, since a task may have thousands.
+    let (count, own_us) = (task.template.returns.into(), task.first_run.ran_us().min(entry.replay_us));
+    let outputs = Outputs {
+        count,
+        bytes: task.first_run.output_bytes(),
+        inputs_us: entry.replay_us - own_us,
+        own_us,
+        readers: count * u64::from(entry.task_holds),
+        are_held: entry.holds > entry.task_holds,
+        age: services.cx.now - task.first_run.ended(),
+    };
+    let risk = state.churn.risk_of(only, services);
+    if risk > 0.0 && if stored.is_replicated { asks_again } else { Replication::decide(&outputs, risk) } {
+        replicate_near(state, &[seq], stored.size, only, services);
+    }
+}
+
+/// Has a neighbour of their node take copies of these values, which have so many bytes in all, if the budget allows.
+fn replicate_near(state: &mut OwnerState, values: &[Seq], bytes: u64, node: NodeId, services: &mut Services) {
+    // A copy on the owner's node lasts as long as the owner does.
+    if node != services.cx.me.node
+        && state.replication.spend(values.len() as u64, bytes, state.churn.risk_of(node, services))
+        && let Some(choice) =
+            requests::choose(state, values[0], Search::Neighbours, Some(node), |it| it == node, services)
+    {
+        values.iter().for_each(|&seq| replicate(state, seq, choice.node, &mut services.cx));
     }
 }
 
@@ -120,8 +149,8 @@ pub(super) fn on_dropped(state: &mut OwnerState, seq: Seq, cx: &Context) {
 /// since its verdict may be seconds away, or may never come.
 pub(in crate::owner) fn presume_losses(state: &mut OwnerState, cx: &Context) {
     state.damage_expected_until.take_if(|until| *until <= cx.now);
-    let OwnerState { results, presumed_lost, presuming, .. } = state;
-    for node in cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_have_stalled(node, cx.now)) {
+    let OwnerState { results, presumed_lost, presuming, churn, .. } = state;
+    for node in cx.suspicion.suspects().filter(|&node| !churn.is_worth_waiting_for(node, cx)) {
         if !presumed_lost.contains(&node)
             && let Some(queue) = results.queue_stored_on(node)
         {
