@@ -214,6 +214,7 @@ fn messages() -> Vec<Message> {
             terms: tenure_core::Terms::default(),
             ancestors: tenure_core::Ancestors::default(),
             may_be_evicted: true,
+            expected_ms: 5,
             is_backup: false,
             is_sole_reader: true,
             supervision: Some(tenure_core::Supervision::Confirmed),

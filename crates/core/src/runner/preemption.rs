@@ -51,7 +51,8 @@ impl Starvation {
 /// The whole pool's.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Preemption {
-    /// While one attempt is considered for a CPU: how much the lower priorities use or have claimed. Otherwise zero.
+    /// While one attempt is considered for a CPU: how much the lower priorities use or have claimed, and how much it may
+    /// [overbook](super::overbooking). Otherwise zero.
     pub cpu_below: u64,
     highest_starved: Option<Precedence>,
     /// Whether some worker is starved, or has yet to be restored.

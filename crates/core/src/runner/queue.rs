@@ -236,6 +236,15 @@ impl Queue {
         })
     }
 
+    /// Whether the job runs nothing here, and has had no more than another job of its priority.
+    pub fn is_behind(&self, job: JobId, other: JobId, now: Time) -> bool {
+        self.jobs.get(&job).zip(self.jobs.get(&other)).is_some_and(|(own, other)| {
+            own.running_cpu == 0
+                && own.terms.priority == other.terms.priority
+                && own.had_by(now) <= other.had_by(now) + u128::from(ALLOWED_LEAD_US * UNIT)
+        })
+    }
+
     /// Every attempt with its needs and when it joined, each line from its back.
     pub fn backwards(&self) -> impl Iterator<Item = (&Resources, SlotId, Time)> {
         let lines = self.jobs.values().flat_map(|share| &share.lines);

@@ -405,6 +405,8 @@ pub struct Attempt {
     pub is_backup: bool,
     /// Whether its runner may kill it to make room for a higher priority.
     pub may_be_evicted: bool,
+    /// How long it is expected to run. The highest value stands for long, or unknown.
+    pub expected_ms: u16,
     pub supervision: Option<Supervision>,
     pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,

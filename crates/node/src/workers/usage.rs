@@ -81,7 +81,8 @@ fn relatives(workers: &[u32]) -> Option<FxHashSet<u32>> {
 
 fn children(pid: u32) -> Vec<u32> {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    let lists: String =
+        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
     lists.split_whitespace().filter_map(|child| child.parse().ok()).collect()
 }
 

@@ -170,10 +170,12 @@ fn a_task_that_is_sent_as_a_new_head_allocates_has_not_starved() {
 #[should_panic(expected = "NoStarvation")]
 fn a_task_that_is_sent_as_a_new_head_allocates_a_busy_fleet_has_not_starved() {
     let script = |millis| {
-        let task = submit(Task::new([sleep(20.0)], vec![value(SMALL, &[])]), &[], &[]);
+        // A narrower task would start beside the other job's.
+        let needs = tenure_core::Resources::cpus(2);
+        let task = submit(Task { needs, ..Task::new([sleep(20.0)], vec![value(SMALL, &[])]) }, &[], &[]);
         let job =
             |at, count| [vec![sleep(at)], vec![task.clone(); count], (0..count).map(get).collect()].concat();
-        let mut script = Script::new(26, job(7.0, 4)).driver(job(1.0, 48));
+        let mut script = Script::new(26, job(7.0, 2)).driver(job(1.0, 24));
         script.0.pace.link = Duration::from_millis(20);
         let (manner, restart_after) = (Manner::Silent, Duration::from_millis(millis));
         script.at(6.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })

@@ -32,6 +32,9 @@ use crate::{
     Refusal, ResultId, Seq, Stop, TaskSeq, Terms,
 };
 
+/// An owner with no more attempts than this under way counts as small.
+const FEW_ATTEMPTS: usize = 8;
+
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
 const FOLLOWER_CANDIDATES: usize = 4;
 
@@ -596,7 +599,7 @@ fn send(
     }
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
-    run.was_sent = true;
+    let is_first = !std::mem::replace(&mut run.was_sent, true);
     let inputs = inputs_for(state, seq, node, leader, services);
     let task = state.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(state, leader, task));
@@ -613,6 +616,10 @@ fn send(
         is_sole_reader,
         is_backup,
         may_be_evicted: rule::may_be_evicted(task),
+        expected_ms: services
+            .placement
+            .policy
+            .expected_ms(&task.template, is_first && state.attempts_outstanding <= FEW_ATTEMPTS),
         supervision: task.run.as_ref().and_then(|run| run.supervision),
         ancestry: task.run.as_deref().and_then(poison::ancestry),
         rank: task.rank(),
