@@ -39,7 +39,7 @@ Of the next 1,200, from 52,001,000, three fail (calls-51). With `--dormant`, 120
 | 52001673, 52001740 | The first has 17,340 kills and never ends. The likely cause is the workload: a method with unlimited retries may kill its own actor, which restarts without limit. That is from reading, since the replay was too long. |
 | 52001908 | A read began while its task had state, and went on waiting after that task had ended. The oracle looks at the task that is running now. |
 
-[A patch](patches/calls-51-actors-seeds.patch) changes the simulator for both. It has not been compiled.
+The oracle now notes whether a process had state when its read began, and 52001908 passes. Limiting the retries of a method that kills its actor did not mend the other two.
 
 ## What is weak
 

@@ -53,7 +53,7 @@ In these the oracle was wrong about what had happened. No exemption was added, b
 | 51002027 with `--small-drivers` | The node that had room for a copy had joined 0.35 s before. |
 
 A second reader found two of these too broad. The one for 51011049 accepts any node that has lately stopped, whether or not it had the input.
-[A patch](patches/oracle-awaits-a-node-that-had-it.patch) narrows it, and has not been compiled or run. The one for 43000366 asks a core which copies it has, so a core that wrongly frees a task's input also hides that the task starves.
+It now needs a node that had the input, and that seed still passes. The one for 43000366 asks a core which copies it has, so a core that wrongly frees a task's input also hides that the task starves.
 
 The two corrections that [the review](review-of-the-core.md) found too broad are narrower. `awaits_relisting` now ends 1 s after the returned driver could reach the owner. `has_outlasted_rivals` needs every other run of the task to have ended, by the oracle's own record.
 

@@ -46,6 +46,23 @@ and an audit that freed one output's copy while another's was still being listed
 
 ## What is left
 
-- **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that is lost first. The same goes for the end of a generator. The actor's host would have to answer the caller instead.
+- **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that is lost first. The same goes for the end of a generator. See below.
 - **The caller waits out the originals' leases** (twins-52), even when the lender's node lives and could say when those attempts have ended.
 - **A twin and its original are rebuilt apart** (twins-53). Each owner sees only its own attempts.
+
+### Why twins-51 is still open
+
+A runtime could do better, so it is no limit. Four mends were worked out on paper, and none was built.
+
+| Option | What stands in the way |
+|---|---|
+| The output waits for the call, as it does for a finished handle. | It is ten lines, and covers generators too. But a task that returns `queue.get.remote()` to a caller that then fills the queue would hang with no fault, and on a `--spot` node that program has asked for nothing. |
+| The same for only a few seconds | The chance of a loss grows with the call's length, so this removes the part that matters least. |
+| Run the parent again, and take the answer of its new call. | The actor would act twice for a parent that its caller has already seen finish. That turns an error into a wrong total. |
+| The twin gets the call as its recipe, and the actor's host runs it once under either name. | This is the right design. The list below is what it takes. |
+
+- The host must keep each answer of a task that hands over, until the lender or the caller lets it go. Otherwise the answer can be lost on its way through the lender.
+- Such an answer may be large or hold handles. Promise 3 then needs the caller to register with the host, or it is dropped while a paused caller still wants it.
+- The lender's *earlier* calls to that actor must be handed over too, with their inputs. After `account.add.remote(x); return account.total.remote()`, a twin of the second call alone would give a wrong total.
+- If the actor has restarted, nobody knows whether the call ran, so the twin needs the call's retries and its epoch.
+- A generator's end needs the same for its items.

@@ -58,15 +58,11 @@ fn exchanges() -> Script {
 
 #[test]
 fn rounds_of_exchanges_go_on_from_replicas_while_nodes_are_being_lost() {
-    for (manner, limit_s) in [(Manner::Plain, 1), (Manner::Silent, 1)] {
+    for (manner, limit_s) in [(Manner::Plain, 21), (Manner::Silent, 26)] {
         let lose =
             |script: Script, turn: usize| script.at(4.7 * turn as f32 - 2.0, crash(1 + 7 * turn % 8, manner));
         let report = passes(&(1..7).fold(exchanges(), lose).0);
-        eprintln!(
-            "TOOK {:?} {limit_s} {:?}",
-            report.took,
-            ["task: run again", "message: replicate"].map(|it| report.coverage.total(it))
-        );
+        assert!(report.took < Duration::from_secs(limit_s), "{:?}", report.took);
     }
 }
 
