@@ -1,19 +1,21 @@
-"""A whole fleet of spot nodes is replaced during a nested job: half with notice, and half in one silent wave.
+"""A whole fleet of spot nodes is replaced during a nested job: half with notice, half in one silent wave.
 
     python replaced_fleet.py local [--nodes 8]    # all of it on this machine, with processes for nodes
     python replaced_fleet.py job --nodes 40       # only the job, on the cluster at TENURE_ADDRESS
 
-`job` waits for that many nodes and prints "started". Whoever runs it then starts as many new nodes, sends SIGTERM to half of the
-first ones, and later destroys the other half. The job goes on in rounds until no first node is left, and then runs one more.
-It prints a JSON line, and exits with 1 if an answer was wrong or an error, or if a first node outlasted `--patience-s`.
+`job` waits for that many nodes and prints "started". Whoever runs it then starts as many new nodes, sends
+SIGTERM to half of the first ones, and later destroys the other half. The job goes on in rounds until no first
+node is left, and then runs one more. It prints a JSON line, and exits with 1 if an answer was wrong or an
+error, or if a first node outlasted `--patience-s`.
 
-Tasks sleep, and each round has about `--round-s` of them for each CPU. Books differ in size by Zipf's law, and have three shapes:
+Tasks sleep, and each round has about `--round-s` of them for each CPU. Books differ in size by Zipf's law,
+and have three shapes:
 
 waits    a task submits the book's chains, waits for them and returns their total
 hands    a task returns the chains' handles at once, and the driver submits the total
-desk     a task submits a book of each of those shapes, and returns a `put` of the first's total with the second's handles
+desk     a task submits one book of each kind, and returns a `put` of one's total with the other's handles
 
-The handles from the first round are kept, and are read again at the end, when every node that made them has gone.
+The first round's handles are kept, and are read again at the end, when every node that made them has gone.
 """
 
 import argparse
