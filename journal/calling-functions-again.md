@@ -99,6 +99,7 @@ That is a side effect which is merely repeated. No runtime can make it happen on
 So such a script is already wrong after one kill at a bad moment, under any design.
 
 **This does not show that the repeat could not be rarer.** b2aa64cc repeated it only for names that were not yet saved, and the patch that is named below would do so for a function whose only effects are files. Rule 1 was kept.
+A second reader accepted the row as a repeated side effect, and not as an impossibility.
 
 **Way round:** do that in a task, or make it safe to repeat.
 

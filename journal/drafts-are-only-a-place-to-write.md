@@ -83,6 +83,7 @@ container that mounts only the shared volume. Where that path is absent, the hel
 A second block writes the same header itself while a reader searches the volume. Both have made the same call before they get their paths. The first needs a path on the volume, and the second needs none there.
 Starting on the node's disk and running again on the volume whenever the block uses a command or a socket gives the first its answer, but repeats its side effects, and shows the draft of a third block that only runs a local command.
 So a block that uses neither a command, a socket nor a child task could be hidden, if all others were run twice. That doubles the work of each ordinary task which writes with a command, and a task with `max_retries=0` may not run twice at all.
+A second reader accepted this proof.
 
 **Way round:** skip hidden folders.
 

@@ -48,3 +48,15 @@ The likeliest to be met is nights-51: a script that starts by clearing its outpu
 | The stored samples | They pass, apart from the three cases of resume-43. |
 | The example in the manual | It prints what the page says. |
 | 50,000 names resume in about 12 s | Not confirmed, since the machine's load was over 110 on 32 cores. The acceptance script took 26.4 s. Side by side, a resume took 24.6 and 30.7 s, and b2aa64cc's took 28.6 and 35.2 s. The first launch took 41 and 45 s, against 23 and 27 s. |
+
+## Versions 4 and 5
+
+The same programs were run on version 4, and again on version 5, with one stop each. The harness's own trace file had to be hidden first, since version 4 took it for an output and so computed most names again, which hid differences.
+
+| Version | Programs | Same | Silently different | Refused | Same, but computed again |
+|---|---|---|---|---|---|
+| 4, without the generated nights and those that change one object or carry one value | 155 | 118 | 12 | 5 | 20 |
+| 5, at 781a00f1, all of them | 249 | 210 | 11 | 5 | 23 |
+
+Five of the eleven are scripts of resume-42, four repeat a function's side effect (nights-54), and one drops a table (nights-51). The last, a recording that is also in a database in memory, was mended afterwards.
+So were the two refusals that follow the order of completion. The writer of version 5 made these runs, so they are no independent test of it.

@@ -18,6 +18,8 @@ In the second the signal is the first step of a shutdown, which reaches the node
 The first needs that outcome to count, so a runtime accepts it after some time W. With T longer than W, it accepts the second's too. Running the task again does not help: the first history's signal comes in every
 attempt, so some attempt must count, and a shutdown that ends the solvers on each machine before any node looks the same. One process would return the same half, with the status 0.
 
+A second reader accepted this as "no runtime is always right". One that traced all descendants could run the task once more elsewhere, and be right when only one machine shuts down.
+
 **Way round:** use `set -o pipefail` and check the status, or signal the node first.
 
 **Test.** `test_half_an_output_does_not_count_if_a_shutdown_reaches_the_node_after_the_task_returns`.
