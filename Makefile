@@ -154,6 +154,7 @@ test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --actors
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --twins
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --dormant
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --stretches
 	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs

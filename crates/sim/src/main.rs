@@ -63,6 +63,9 @@ struct Kind {
     /// Have tasks hand over the handles that they return.
     #[arg(long)]
     twins: bool,
+    /// Add chains whose handles are dropped at once.
+    #[arg(long)]
+    stretches: bool,
 }
 
 impl Kind {
@@ -76,6 +79,7 @@ impl Kind {
             Self { actors: true, .. } => Plan::with_actors,
             Self { dormant: true, .. } => Plan::with_dormant_tasks,
             Self { twins: true, .. } => Plan::with_twins,
+            Self { stretches: true, .. } => Plan::with_stretches,
             _ => Plan::from_seed,
         }
     }

@@ -71,7 +71,13 @@ impl Story {
                 self.tasks.insert((from, attempt.id), attempt.task);
                 None
             }
-            Message::Ended { attempt, .. } => self.tasks.get(&(to, attempt)),
+            Message::RunStretch(ref stretch) => {
+                self.tasks.extend(stretch.attempts().map(|it| ((from, it.id), it.task)));
+                None
+            }
+            Message::Ended { attempt, .. } | Message::StepsEnded { attempt, .. } => {
+                self.tasks.get(&(to, attempt))
+            }
             Message::Settled(attempt) | Message::Stop { attempt, .. } => self.tasks.get(&(from, attempt)),
             _ => None,
         };

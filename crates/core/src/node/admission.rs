@@ -62,6 +62,12 @@ impl Node {
             Message::Run(attempt) => {
                 is_senders(attempt.task.owner).and_then(|()| self.admit_run(from, attempt))
             }
+            Message::RunStretch(stretch) => {
+                is_senders(stretch.first.task.owner).and_then(|()| self.admit_stretch(from, stretch))
+            }
+            Message::StepsEnded { passed, attempt, outcome } => self
+                .check_ended(from, *attempt, outcome)
+                .and_then(|()| self.admit_passed(from, passed, *attempt)),
             Message::Ended { attempt, outcome } | Message::Withheld { attempt, outcome } => {
                 self.check_ended(from, *attempt, outcome)
             }
@@ -98,13 +104,13 @@ impl Node {
         }
     }
 
-    fn admit_run(&mut self, from: NodeId, attempt: &Attempt) -> Result<(), Violation> {
+    pub(super) fn admit_run(&mut self, from: NodeId, attempt: &Attempt) -> Result<(), Violation> {
         self.admission.check_order(from, attempt.id)?;
         self.runner.check_run(from, attempt)
     }
 
     fn check_ended(&self, from: NodeId, attempt: AttemptId, outcome: &Outcome) -> Result<(), Violation> {
-        let task = self.services.placement.task_of(from, attempt);
+        let task = self.outstanding_task(from, attempt);
         let task = task.ok_or(Violation("the end of an attempt that is not outstanding"))?;
         let Outcome::Returned { outputs, .. } = outcome else { return Ok(()) };
         let returns = self.owners.get(task.owner).and_then(|owner| owner.returns_of(task.seq));

@@ -25,6 +25,7 @@ use super::tasks::Tasks;
 use super::tasks::dormant::Dormant;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
+use super::tasks::stretches::Stretches;
 use super::timers::Timers;
 use crate::diagnostics::Sites;
 use crate::policy::{ChainLengths, Replication};
@@ -49,6 +50,7 @@ pub(super) struct OwnerState {
     pub inherited_exceptions: InheritedExceptions,
     pub repeats: Repeats,
     pub followers: Followers,
+    pub stretches: Stretches,
     pub dormant: Dormant,
     pub copy_requests: Requests,
     pub seconds: Seconds,
@@ -124,6 +126,7 @@ impl OwnerState {
             inherited_exceptions: InheritedExceptions::default(),
             repeats: Repeats::default(),
             followers: Followers::default(),
+            stretches: Stretches::default(),
             dormant: Dormant::default(),
             copy_requests: Requests::default(),
             seconds: Seconds::default(),

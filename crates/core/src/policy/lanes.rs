@@ -112,6 +112,8 @@ pub(crate) struct Ended {
     pub is_void: bool,
     /// Its outcome was withheld until the driver's verdict, so the workers that own handles inside it may have died since.
     pub was_withheld: bool,
+    /// It is a step of a stretch, and its runner has freed its value, which therefore cannot be copied.
+    pub is_passed_on: bool,
     pub leader: Option<AttemptId>,
     /// Its leader's outputs are neither ready nor given up. Only its owner can tell.
     pub awaits_leader: bool,
@@ -127,6 +129,7 @@ impl Ended {
             task,
             is_void: false,
             was_withheld: false,
+            is_passed_on: false,
             leader: None,
             awaits_leader: false,
             extend: None,
@@ -138,11 +141,10 @@ impl Lanes {
     pub fn start(
         &mut self,
         id: AttemptId,
-        task: TaskId,
+        (task, function): (TaskId, FunctionId),
         template: Arc<Template>,
         demand: Option<LaneDemand>,
     ) {
-        let function = template.function;
         self.attempts.insert(
             id,
             Placed {
@@ -232,6 +234,32 @@ impl Lanes {
         self.attempts.insert(id, placed);
     }
 
+    /// Puts a new attempt between this one and its leader, and returns that leader.
+    pub fn insert_leader(
+        &mut self,
+        follower: AttemptId,
+        (id, task, function): (AttemptId, TaskId, FunctionId),
+    ) -> Option<AttemptId> {
+        let behind = self.attempts.get_mut(&follower).expect("it is outstanding");
+        let placed = Placed { task, function, follower: Some(follower), ..behind.clone() };
+        let leader = behind.leader.replace(id);
+        let lane = self.lanes.get_mut(&placed.lane).expect("a lane outlasts its attempts");
+        lane.len += 1;
+        if lane.front == follower {
+            lane.front = id;
+        }
+        if let Some(ahead) = leader.and_then(|leader| self.attempts.get_mut(&leader)) {
+            ahead.follower = Some(id);
+        }
+        self.attempts.insert(id, placed);
+        leader
+    }
+
+    pub fn add_time(&mut self, attempt: AttemptId, ran_us: u32) {
+        let lane = self.lanes.get_mut(&self.attempts[&attempt].lane).expect("a lane outlasts its attempts");
+        lane.ran_us += u64::from(ran_us);
+    }
+
     /// Also returns its turn, and the lane if that was the last of it.
     pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
         let Placed { task, function, lane: first, leader, follower, is_void, .. } =
@@ -268,6 +296,7 @@ impl Lanes {
             task,
             is_void,
             was_withheld: false,
+            is_passed_on: false,
             leader,
             awaits_leader: false,
             extend: last.map(|placed| placed.task),
@@ -340,7 +369,7 @@ mod tests {
         let (mut lanes, template) = (Lanes::default(), template(1, UNIT, Resources::cpus(1)));
         let owner = OwnerId { node: NodeId(1), process: ProcessId::DRIVER };
         let task = |seq| owner.task(TaskSeq::of_first_output(Seq(seq)));
-        lanes.start(AttemptId(1), task(1), template.clone(), None);
+        lanes.start(AttemptId(1), (task(1), template.function), template.clone(), None);
         let barred = Constraints { barred: [NodeId(2)].into(), ..Constraints::default() };
         lanes.constrain(AttemptId(1), Some(Arc::new(barred)));
         lanes.follow(AttemptId(1), AttemptId(2), task(2), template.function);

@@ -25,8 +25,12 @@ pub(super) struct Audit {
 }
 
 impl Audit {
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due <= now
+    }
+
     pub fn tick(&mut self, objects: &mut ObjectTable, cx: &mut Context) {
-        if cx.now < self.due {
+        if !self.is_due(cx.now) {
             return;
         }
         self.due = cx.now + EVERY;

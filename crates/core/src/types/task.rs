@@ -259,6 +259,15 @@ impl Defined {
     const OVERHEAD_BYTES: usize = 8 << 10;
 
     pub fn add(&mut self, template: &Template) -> Definition {
+        self.add_within(Self::LIMIT_BYTES, template)
+    }
+
+    /// Forgets nothing. Returns whether the template is new.
+    pub fn add_beyond_limit(&mut self, template: &Template) -> bool {
+        self.add_within(usize::MAX, template) != Definition::Known
+    }
+
+    fn add_within(&mut self, limit_bytes: usize, template: &Template) -> Definition {
         let shape = FxBuildHasher.hash_one((
             template.worker_key(),
             template.returns,
@@ -268,7 +277,7 @@ impl Defined {
         if self.shapes.get(&template.id) == Some(&shape) {
             return Definition::Known;
         }
-        let is_full = self.bytes > Self::LIMIT_BYTES;
+        let is_full = self.bytes > limit_bytes;
         if is_full {
             *self = Self::default();
         }

@@ -49,6 +49,16 @@ impl Message {
         match self {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
+            Self::RunStretch(stretch) => stretch.check_limits(),
+            Self::StepsEnded { passed, attempt, outcome: Outcome::Returned { outputs, .. } } => {
+                let count = passed.len() as u64;
+                let is_in_range =
+                    (1..crate::STRETCH_STEPS_LIMIT as u64).contains(&count) && count < attempt.0;
+                require(is_in_range, "a number of steps out of range")?;
+                passed.iter().try_for_each(|step| check_size(step.stored_bytes.max(1)))?;
+                outputs.iter().try_for_each(Output::check_limits)
+            }
+            Self::StepsEnded { .. } => Err(Violation("steps that were passed on to one with no outputs")),
             Self::Relay(relay) => relay.update.check_limits(),
             Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
             Self::Actor(message) => message.check_limits(),
@@ -259,6 +269,28 @@ impl Attempt {
             Input::Inline(..) => Ok(()),
             Input::Stored(location) => location.check_limits(),
             Input::Followed(_) => require(self.follows.is_some(), "an input from a leader that is not named"),
+        })
+    }
+}
+
+impl crate::Stretch {
+    fn check_limits(&self) -> Result<(), Violation> {
+        let is_in_range = (1..crate::STRETCH_STEPS_LIMIT).contains(&self.later.len())
+            && self.first.id.0.checked_add(crate::STRETCH_STEPS_LIMIT as u64).is_some();
+        require(is_in_range, "a number of steps out of range")?;
+        for step in &self.later {
+            require(step.task.first_output().kind() == ResultKind::Output, "a task's number out of range")?;
+            let is_named = |place: &u8| usize::from(*place) < self.inputs.len();
+            let is_in_range = step.inputs.len() <= crate::STRETCH_INPUTS_LIMIT;
+            require(
+                is_in_range && step.inputs.iter().flatten().all(is_named),
+                "a step's input out of range",
+            )?;
+        }
+        self.first.check_limits()?;
+        self.inputs.iter().try_for_each(|input| match input {
+            Input::Stored(location) => location.check_limits(),
+            Input::Inline(..) | Input::Followed(_) => Ok(()),
         })
     }
 }

@@ -262,6 +262,15 @@ pub enum Message {
 
     /// Comes before the attempt's `Ended`, if its outputs contain the errors of some of its items.
     HasItemErrors(AttemptId),
+
+    /// A `Run` for each of its steps.
+    RunStretch(Box<crate::Stretch>),
+    /// An `Ended` of a step that has returned, and of each of the steps just before it.
+    StepsEnded {
+        passed: Box<[crate::PassedStep]>,
+        attempt: AttemptId,
+        outcome: Outcome,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -36,8 +36,8 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     ActorMessage, AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest,
-    Ending, Failure, Got, JobId, Message, NodeId, Outcome, OwnerId, Refusal, Request, RequestId, ResultId,
-    Supervision, TaskId, Time,
+    Ending, Failure, Got, JobId, Message, NodeId, Outcome, OwnerId, PassedStep, Refusal, Request, RequestId,
+    ResultId, Supervision, TaskId, Time,
 };
 
 use self::actors::Actors;
@@ -321,6 +321,17 @@ impl Oracle {
             match *message {
                 Message::Located { result, .. } => _ = self.located.insert((to, result), now),
                 Message::Run(ref attempt) => _ = self.attempts.insert((from, attempt.id), attempt.task),
+                Message::RunStretch(ref stretch) => {
+                    self.attempts.extend(stretch.attempts().map(|it| ((from, it.id), it.task)))
+                }
+                Message::StepsEnded { ref passed, attempt, ref outcome } => {
+                    let passed =
+                        PassedStep::attempts_before(attempt, passed).map(|(id, it)| (id, it.outcome()));
+                    let ended = passed.chain([(attempt, outcome.clone())]);
+                    let ended: Vec<_> =
+                        ended.map(|(attempt, outcome)| Message::Ended { attempt, outcome }).collect();
+                    self.overhear(from, to, &ended, now);
+                }
                 Message::Listed { ref refused } => self.refusals.extend(refused.iter().map(|it| (to, it.0))),
                 Message::Ended { attempt, ref outcome } => {
                     let Some(&task) = self.attempts.get(&(to, attempt)) else { continue };
@@ -353,6 +364,9 @@ impl Oracle {
             }
             if let Message::Actor(ActorMessage::Call(call)) = message {
                 self.call_of(call.task).expect("it was submitted").runners.borrow_mut().push(to);
+            }
+            if let Message::RunStretch(stretch) = message {
+                self.sent(from, to, &stretch.attempts().map(Message::Run).collect::<Vec<_>>(), now);
             }
             if let Message::Run(attempt) = message {
                 let call = self.call_of(attempt.task).expect("it was submitted");

@@ -8,6 +8,7 @@ mod generators;
 mod nesting;
 mod program;
 mod random;
+mod stretches;
 mod twins;
 mod workload;
 mod writers;

@@ -204,6 +204,46 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
+    /// A thread that submits chains, one after another or side by side, and keeps few of their handles. Most steps are plain,
+    /// and some read one of two shared values. It reads the last results twice, or cancels some of them.
+    pub fn stretches(&self, rng: &mut Rng, after: Duration) -> Step {
+        let takes = Duration::from_micros(one_of(rng, &[0, 2_000, 30_000, 400_000]));
+        let (sizes, oddness) =
+            (one_of(rng, &[[8, 8], [8, 3_000], [3_000, 3_000], [3_000, 100_000]]), rng.f32() / 4.0);
+        let submit = |rng: &mut Rng, inputs| {
+            let task = if chance(rng, oddness) {
+                let odd = self.task(rng, 1);
+                Task { backup: BackupRule::IfStuck, outputs: odd.outputs[..1].to_vec(), ..odd }
+            } else {
+                let output = Contents { size: one_of(rng, &sizes), inner: Vec::new() };
+                Task::new([Step::Sleep(up_to(rng, takes))], vec![output])
+            };
+            Step::Submit { task: Arc::new(task), inputs, carried: Vec::new() }
+        };
+        let mut steps = vec![Step::Sleep(after), Step::Put(self.contents(rng)), submit(rng, Vec::new())];
+        let (width, longest) = (one_of(rng, &[1, 1, 3]), one_of(rng, &[4, 12, 12, 80]));
+        for _ in 0..rng.usize(1..=4) / width + 1 {
+            steps.extend((0..width).map(|_| submit(rng, Vec::new())));
+            for _ in 0..rng.usize(1..longest) {
+                let mut inputs = vec![Pick::Recent(width - 1)];
+                for _ in 0..one_of(rng, &[0, 1, 1, 2]) {
+                    inputs.insert(rng.usize(..=inputs.len()), Pick::At(rng.usize(..2)));
+                }
+                steps.push(submit(rng, inputs));
+                steps.extend((rng.u8(..16) > 0).then_some(Step::Drop(Pick::Recent(width))));
+            }
+        }
+        if rng.u8(..4) == 0 {
+            let cancel = Step::Cancel { pick: LATEST, force: rng.bool(), recursive: rng.bool() };
+            steps.extend([Step::Sleep(up_to(rng, takes * 8)), cancel]);
+        }
+        for _ in 0..2 {
+            steps.extend((0..4).map(|back| Step::Get(vec![Pick::Recent(back)])));
+            steps.extend([Step::DropViews, Step::Sleep(up_to(rng, self.span))]);
+        }
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A thread that has a worker own a result, and then has tasks read it now and again, among other things.
     pub fn loan(&self, rng: &mut Rng) -> Step {
         let submit = |steps: Vec<Step>, output, carried| {

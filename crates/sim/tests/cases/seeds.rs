@@ -48,6 +48,14 @@ fn the_first_seeds_keep_every_promise_with_priorities_and_caps() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_stretches() {
+    let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_stretches(seed))).collect();
+    for what in ["message: a stretch", "message: a stretch follows", "message: several steps have ended"] {
+        assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for plan in (0..10).map(Plan::from_seed) {
         assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));

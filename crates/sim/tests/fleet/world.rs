@@ -531,8 +531,12 @@ impl<P: Program> World<P> {
             if let Message::Located { answer: Answer::Stored(location), .. } = message {
                 location.sources.iter().for_each(|&source| self.introduce(node, source));
             }
-            let Message::Run(attempt) = message else { continue };
-            for input in &attempt.inputs {
+            let (attempt, shared) = match message {
+                Message::Run(attempt) => (attempt, &[][..]),
+                Message::RunStretch(stretch) => (&stretch.first, &stretch.inputs[..]),
+                _ => continue,
+            };
+            for input in attempt.inputs.iter().chain(shared) {
                 let Input::Stored(location) = input else { continue };
                 location.sources.iter().for_each(|&source| self.introduce(node, source));
             }

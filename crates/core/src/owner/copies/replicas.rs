@@ -33,7 +33,7 @@ pub(in crate::owner) fn on_made(
     (returned, ran_us): (&[Output], u32),
     services: &mut Services,
 ) {
-    state.replication.on_ran(ran_us);
+    state.replication.on_ran(ran_us.saturating_add(state.tasks.task(seq).earlier.ran_us()));
     if returned.iter().any(|output| output.stored_bytes() > 0) {
         state.churn.on_stored(runner, services);
         let order = restart_points::order_after(state.tasks.task(seq).needed(), &state.results);
@@ -54,6 +54,7 @@ fn replicate_if_due(
     let inputs = task.needed().iter().filter_map(|&input| results.own(input));
     let with_recipes = inputs.filter(|input| input.output.is_some() && !input.is_doubted);
     let inputs_us = replay_of_inputs(with_recipes.map(|input| (input.replay_us, input.retains)));
+    let inputs_us = inputs_us.saturating_add(task.earlier.ran_us());
     let mut outputs = Outputs { inputs_us, own_us: ran_us, ..Outputs::default() };
     for result in task.outputs(seq) {
         let Some(entry) = results.get_mut(result).filter(|entry| !entry.is_replicated()) else { continue };

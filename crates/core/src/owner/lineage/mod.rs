@@ -74,7 +74,10 @@ pub(super) fn weigh(state: &OwnerState, seq: TaskSeq, result: Seq) -> Weight {
     let kept = state.results.kept_share(ancestors.map(|(seq, _)| seq), task.is_doubted());
     let shares = task.template.returns.max(state.results.get(result).and_then(|it| it.output).unwrap_or(0));
     let for_each_result = |bytes: u64| (bytes / u64::from(shares)).try_into().unwrap_or(u32::MAX);
-    Weight { recipe_bytes: for_each_result(task.bytes() + inherited), kept_bytes: for_each_result(kept) }
+    Weight {
+        recipe_bytes: for_each_result(task.bytes() + task.earlier.bytes() + inherited),
+        kept_bytes: for_each_result(kept),
+    }
 }
 
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
@@ -206,7 +209,7 @@ pub(super) fn expire(state: &mut OwnerState, now: Time) {
 /// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
 fn excess(state: &OwnerState) -> u64 {
     let recipes = state.results.unheld().saturating_sub(state.spilled_lineage.len());
-    let history_bytes = recipes as u64 * state.tasks.mean_bytes();
+    let history_bytes = recipes as u64 * state.tasks.mean_bytes() + state.tasks.step_bytes();
     (4 * history_bytes.saturating_sub(state.lineage.budget_bytes)).div_ceil(state.lineage.budget_bytes)
 }
 

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::pacing::FirstRun;
 use crate::owner::results::entry::{Entry, Stage, Stored, Value};
 use crate::owner::state::OwnerState;
+use crate::owner::tasks::Task;
 use crate::policy::PlatformId;
 use crate::services::Services;
 use crate::signal::Taker;
@@ -39,13 +40,15 @@ struct Pack {
     templates: Box<[Arc<Template>]>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct History {
     /// What the packed task was given.
     inputs: Vec<ResultId>,
     carried: Vec<ResultId>,
     /// Each comes before its ancestors.
     recipes: Vec<Recipe>,
+    #[serde(skip)]
+    templates: Map<crate::TemplateId, Arc<Template>>,
 }
 
 /// A task, and the only one of its results that depends on it.
@@ -113,11 +116,7 @@ fn write(
     let OwnerState { results, tasks, spilled_lineage, .. } = state;
     let seq = ResultKind::SpilledLineage.nth(spilled_lineage.made);
     spilled_lineage.made += 1;
-    let template = |recipe: &Recipe| {
-        (recipe.call.template, &tasks.get(recipe.call.seq).expect("it was traced").template)
-    };
-    let templates: Map<_, _> = history.recipes.iter().map(template).collect();
-    spilled_lineage.all.insert(seq, Pack { task, templates: templates.into_values().cloned().collect() });
+    spilled_lineage.all.insert(seq, Pack { task, templates: history.templates.into_values().collect() });
 
     let copy = results.copy(seq, checksum);
     services.store.insert_kept(copy, extent, results.job);
@@ -127,34 +126,63 @@ fn write(
     results.set(seq, Value::Stored(stored), &mut services.cx);
     // Nothing retains the ancestors after this, so they go by themselves.
     tasks.replace_handles(task, vec![copy.result], frontier, results);
+    tasks.forget_steps(task);
     results.release(seq);
     Some(())
 }
 
 /// The recipes that nothing but this task descends from, and their frontier.
 fn trace(OwnerState { results, tasks, .. }: &OwnerState, task: TaskSeq) -> Option<(History, Vec<ResultId>)> {
-    let Call { inputs, carried, .. } = tasks.get(task).filter(|task| !task.is_covering())?.call(task);
-    let mut named = [inputs.as_slice(), &carried].concat();
-    let (mut recipes, mut frontier) = (Vec::new(), Map::<ResultId, u32>::default());
+    let packed = tasks.get(task).filter(|task| !task.is_covering())?;
+    let (mut history, mut frontier) = (History::default(), Map::<ResultId, u32>::default());
+    Call { inputs: history.inputs, carried: history.carried, .. } =
+        history.add_steps(task, packed, results.owner);
+    let mut named = packed.handles().to_vec();
     while let Some(handle) = named.pop() {
         let times_named = frontier.entry(handle).or_default();
         *times_named += 1;
         let entry = results.own(handle).expect("a recipe names only its owner's results");
         let is_private = entry.holds == 0 && entry.retains == *times_named;
         if let (true, Value::Absent, Stage::Finished(digest)) =
-            (is_private && recipes.len() < MOST_RECIPES, &entry.value, entry.stage)
+            (is_private && history.recipes.len() < MOST_RECIPES, &entry.value, entry.stage)
             && let Some(seq) = results.task_of(handle.seq)
             && let Some(ancestor) = tasks.get(seq).filter(|it| it.serves_one_result() && !it.is_generator())
         {
             frontier.remove(&handle);
             named.extend(ancestor.handles());
-            let (call, depth, made_on) = (ancestor.call(seq), ancestor.depth, ancestor.made_on);
+            let place = history.recipes.len();
+            let call = history.add_steps(seq, ancestor, results.owner);
+            let (depth, made_on) = (ancestor.depth, ancestor.made_on);
             let (first_run, nested_reads) = (ancestor.first_run, ancestor.nested_reads());
             let (result, is_seen) = (handle.seq, entry.is_seen);
-            recipes.push(Recipe { call, depth, made_on, first_run, nested_reads, result, digest, is_seen });
+            let recipe = Recipe { call, depth, made_on, first_run, nested_reads, result, digest, is_seen };
+            history.recipes.insert(place, recipe);
+            history.templates.insert(ancestor.template.id, ancestor.template.clone());
         }
     }
-    Some((History { inputs, carried, recipes }, frontier.into_keys().collect()))
+    Some((history, frontier.into_keys().collect()))
+}
+
+impl History {
+    /// Adds a recipe for each earlier step of the task, if it is a stretch. Returns the task's own call.
+    fn add_steps(&mut self, seq: TaskSeq, task: &Task, owner: crate::OwnerId) -> Call {
+        let mut calls: Vec<_> = task.unfold(seq).map(|step| step.call_in(task, owner)).collect();
+        let last = calls.pop().expect("a task is its own last step");
+        for (call, step) in calls.into_iter().zip(task.earlier.iter()).rev() {
+            self.templates.entry(call.template).or_insert_with(|| step.template.clone());
+            self.recipes.push(Recipe {
+                result: call.seq.first_output(),
+                call,
+                depth: task.depth,
+                made_on: task.made_on,
+                first_run: step.first_run(task),
+                nested_reads: 0,
+                digest: Some(step.digest),
+                is_seen: true,
+            });
+        }
+        last
+    }
 }
 
 /// Starts to read a pack that a task is waiting for. It is checked first, like any copy on disk.

@@ -51,6 +51,21 @@ impl Waiters {
         }
     }
 
+    /// Returns whether the first was among the latest to wait. If not, it is left as a stale waiter.
+    pub fn replace_task(&mut self, seq: Seq, old: TaskSeq, new: TaskSeq) -> bool {
+        let tasks = self.by_result.get_mut(seq).into_iter().flat_map(|it| it.tasks.iter_mut().rev());
+        tasks.take(TOLD_AT_ONCE).find(|task| **task == old).map(|task| *task = new).is_some()
+    }
+
+    /// The latest task to wait for the result, unless a node does too.
+    pub fn sole_task(&self, seq: Seq) -> Option<TaskSeq> {
+        self.by_result.get(seq).filter(|it| it.nodes.is_empty())?.tasks.last().copied()
+    }
+
+    pub fn forget(&mut self, seq: Seq) {
+        self.by_result.remove(seq);
+    }
+
     pub fn add_node(&mut self, seq: Seq, node: NodeId, need: Need) {
         self.by_result.get_or_default(seq).nodes.push((node, need));
     }

@@ -12,7 +12,7 @@ use crate::owner::results::{exceptions, unread};
 use crate::owner::retries;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending::{self, RunEnd};
-use crate::owner::tasks::{Phase, stalling, starting};
+use crate::owner::tasks::{Phase, stalling, starting, stretches};
 use crate::services::Services;
 use crate::signal::Signal;
 use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
@@ -311,6 +311,7 @@ pub(in crate::owner) fn cancel(
     match &task.run {
         Some(run) if run.is_rebuild => {}
         Some(_) => {
+            stretches::split(state, seq, services);
             let failure = failure(state, seq, services.cx.me.node, Cause::Cancelled);
             stop(state, seq, failure, how, services);
             if cancellation.recursive {

@@ -4,7 +4,7 @@
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
 //! go through `securing` first, doubted ones through `seconds`, and an attempt that has no outputs goes to `failing`.
 
-use super::{Phase, Run, followers, repeats, starting};
+use super::{Phase, Run, followers, repeats, starting, stretches};
 use crate::context::Context;
 use crate::owner::copies::seconds::{self, Goal};
 use crate::owner::copies::{self, deferring, doubted, replicas, securing, slow_sources};
@@ -193,6 +193,7 @@ pub(in crate::owner) fn accept(
     }
     let must_keep = prospect == Prospect::Keep;
     let is_doubted = !must_keep
+        && !ended.is_passed_on
         && (doubted::is_doubted(state, seq, outputs, reach)
             || (!is_rebuild && doubted::replaces_inputs(state, seq, outputs, services)));
     let run = state.tasks.run(seq);
@@ -217,6 +218,7 @@ pub(in crate::owner) fn accept(
             if must_keep {
                 pending += securing::secure(state, ended, result, output, services);
             } else if entry.is_doubted {
+                stretches::single_out_follower(state, runner, attempt, services);
                 let waits = deferring::defer(state, runner, ended, services)
                     || seconds::take(state, result, Goal::Secure(seq, attempt), services);
                 pending += u32::from(waits);
@@ -373,6 +375,7 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
     } else if !seq.first_output().is_twin() {
         // A twin's original is counted in its place.
         state.chain_lengths.remove(run.chain_length);
+        stretches::on_run_ended(state, seq);
         state.tally += Tally { finished: 1, rebuilt: 0, failed };
         *state.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
-use super::{Phase, ending, starting};
+use super::{Phase, ending, starting, stretches};
 use crate::owner::copies::securing;
 use crate::owner::results::entry::Stage;
 use crate::owner::retries::rule::Reason;
@@ -46,6 +46,20 @@ impl Followers {
         let (setback, inputs, extend) = Default::default();
         self.undecided
             .insert(leader, Follower { runner, attempt, task, has_ended: false, setback, inputs, extend });
+    }
+
+    /// An attempt is put between a follower and the one that it has followed, if any.
+    pub fn insert_leader(
+        &mut self,
+        runner: NodeId,
+        followed: Option<AttemptId>,
+        leader: (AttemptId, TaskSeq),
+        (attempt, task): (AttemptId, TaskSeq),
+    ) {
+        if let Some(follower) = followed.and_then(|followed| self.undecided.get_mut(&followed)) {
+            (follower.attempt, follower.task) = leader;
+        }
+        self.on_sent(runner, leader.0, attempt, task);
     }
 
     /// Marks the attempt as void if it is. Returns whether its outcome must wait for its leader's.
@@ -140,6 +154,7 @@ pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) ->
 
 /// As [`give_up`], for followers that their runner would otherwise go on with.
 pub(in crate::owner) fn take_back(state: &mut OwnerState, leader: AttemptId, services: &mut Services) {
+    split_stretches_behind(state, leader, services);
     let undecided = &state.followers.undecided;
     let behind = std::iter::successors(undecided.get(&leader), |follower| undecided.get(&follower.attempt));
     for &Follower { runner, attempt, .. } in behind.filter(|follower| !follower.has_ended) {
@@ -151,6 +166,7 @@ pub(in crate::owner) fn take_back(state: &mut OwnerState, leader: AttemptId, ser
 /// Voids the attempt that follows this one, and all that follow it in turn. Their tasks start again now, not when those
 /// attempts end: a failed rebuild that they should inherit may have expired by then.
 pub(in crate::owner) fn give_up(state: &mut OwnerState, leader: AttemptId, services: &mut Services) {
+    split_stretches_behind(state, leader, services);
     let undecided = &mut state.followers.undecided;
     let behind =
         std::iter::successors(undecided.remove(&leader), |follower| undecided.remove(&follower.attempt));
@@ -164,6 +180,14 @@ pub(in crate::owner) fn give_up(state: &mut OwnerState, leader: AttemptId, servi
             securing::undo(state, task, services);
             starting::restart(state, task, Reason::LeaderGivenUp);
         }
+    }
+}
+
+fn split_stretches_behind(state: &mut OwnerState, leader: AttemptId, services: &mut Services) {
+    let undecided = &state.followers.undecided;
+    let behind = std::iter::successors(undecided.get(&leader), |follower| undecided.get(&follower.attempt));
+    for task in behind.filter(|follower| !follower.has_ended).map(|it| it.task).collect::<Vec<_>>() {
+        stretches::split(state, task, services);
     }
 }
 

@@ -29,7 +29,7 @@ pub(in crate::owner) fn footprint(
     output_bytes: Option<u64>,
 ) -> SmallVec<[Located<'_>; 2]> {
     let task = state.tasks.get(seq).expect("it has a run");
-    let inputs = task.inputs().iter().filter_map(|&input| input_part(state, task, input));
+    let inputs = task.first_inputs().iter().filter_map(|&input| input_part(state, task, input));
     let mut parts: SmallVec<_> = inputs.filter(|(part, _)| part.bytes >= WORTH_GOING_TO_BYTES).collect();
     if let Some(bytes) = output_bytes.filter(|_| task.template.returns == 1) {
         add_neighbours(&mut parts, state, seq, bytes);
@@ -86,5 +86,5 @@ pub(in crate::owner) fn siblings(state: &OwnerState, seq: TaskSeq) -> SmallVec<[
 
 /// The inputs of the first task that waits for this one.
 fn read_together(state: &OwnerState, seq: TaskSeq) -> Option<&[ResultId]> {
-    Some(state.tasks.get(*state.waiters.tasks(seq.first_output()).first()?)?.inputs())
+    Some(state.tasks.get(*state.waiters.tasks(seq.first_output()).first()?)?.first_inputs())
 }

@@ -16,6 +16,7 @@ pub(super) mod repeats;
 pub(super) mod shelving;
 pub(super) mod stalling;
 pub(super) mod starting;
+pub(super) mod stretches;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -59,6 +60,10 @@ pub(super) struct Tasks {
     covering: usize,
     /// How many of those are asleep.
     asleep: usize,
+    /// How many earlier steps the pending stretches have.
+    pending_steps: usize,
+    /// About what the earlier steps of the finished ones take. `bytes` leaves that out.
+    step_bytes: u64,
     /// The covers of attempts that died with their node, and when each ends.
     prolonged: VecDeque<(Time, TaskSeq)>,
     past: past::Past,
@@ -68,6 +73,8 @@ pub(super) struct Tasks {
 pub(super) struct Task {
     pub template: Arc<Template>,
     pub args: Blob,
+    /// The calls that it makes first, if it is a stretch.
+    pub earlier: stretches::Steps,
     /// Its template's code in [`CODE_UNIT_BYTES`], if it is the first call. A program may make a new closure for each.
     code_units: u16,
     /// The inputs, and then the carried handles. A borrowed input with an input snapshot counts as carried.
@@ -210,6 +217,10 @@ impl Task {
         &self.handles[..self.inputs as usize]
     }
 
+    pub fn carried(&self) -> &[ResultId] {
+        &self.handles[self.inputs as usize..]
+    }
+
     /// What must be readable before it runs: its inputs, and then what its first run read through carried handles.
     pub fn needed(&self) -> &[ResultId] {
         if self.is_packed() {
@@ -343,13 +354,6 @@ impl Task {
         self.covers == 0 && self.dependents == 1
     }
 
-    /// The call that would make it again.
-    pub fn call(&self, seq: TaskSeq) -> Call {
-        let (inputs, carried) = self.handles.split_at(self.inputs as usize);
-        let (template, args) = (self.template.id, self.args.clone());
-        Call { seq, site: self.site, template, args, inputs: inputs.into(), carried: carried.into() }
-    }
-
     pub fn rank(&self) -> Rank {
         let own = Rank { depth: self.depth, ..Rank::default() };
         self.run.as_ref().map_or(own, |run| Rank { rebuild: run.is_rebuild, ..own }.raised_to(run.inherited))
@@ -361,6 +365,53 @@ impl Task {
 }
 
 impl Run {
+    fn new(kind: RunKind, has_borrowed_handles: bool) -> Self {
+        Self {
+            phase: Phase::Waiting { input: 0 },
+            is_rebuild: kind == RunKind::Rebuild,
+            turn: if kind == RunKind::Rebuild { Turn::Awaited } else { Turn::Wanted },
+            has_borrowed_handles,
+            inherited: Rank::default(),
+            chain_length: 0,
+            urgency: Urgency::Ordinary,
+            constraints: None,
+            strikes: None,
+            supervision: None,
+            ancestry: None,
+            origin: None,
+            failures: 0,
+            setbacks: None,
+            stall: None,
+            backup: None,
+            times_no_worker: 0,
+            times_raised: 0,
+            times_no_room: 0,
+            times_evicted: 0,
+            passing_shortage_since: None,
+            times_files_changed: 0,
+            times_too_late: 0,
+            times_shut_down: 0,
+            times_input_missing: 0,
+            sent_at: Time::default(),
+            longest_out: Duration::ZERO,
+            confined: Vec::new(),
+            is_unconfinable: false,
+            has_failed_confined: false,
+            awaits_revocations: false,
+            held_back_in: None,
+            is_acknowledged: false,
+            was_sent: false,
+            has_leave: true,
+            is_to_race: false,
+            is_woken_by_answer: false,
+            attempts: SmallVec::new(),
+            borrowed: Map::default(),
+            gives_up_recipe: false,
+            is_doubted: false,
+            raised: None,
+        }
+    }
+
     /// A change takes effect when the task is next queued.
     pub fn constrain(&mut self) -> &mut Constraints {
         Arc::make_mut(self.constraints.get_or_insert_default())
@@ -389,6 +440,7 @@ impl Tasks {
             Task {
                 template,
                 args: call.args,
+                earlier: stretches::Steps::default(),
                 code_units: std::mem::take(&mut self.new_code_units),
                 handles,
                 inputs,
@@ -507,50 +559,7 @@ impl Tasks {
     }
 
     pub fn begin_run(&mut self, seq: TaskSeq, kind: RunKind, results: &mut Results, services: &mut Services) {
-        let run = Run {
-            phase: Phase::Waiting { input: 0 },
-            is_rebuild: kind == RunKind::Rebuild,
-            turn: if kind == RunKind::Rebuild { Turn::Awaited } else { Turn::Wanted },
-            has_borrowed_handles: self.task(seq).handles.iter().any(|handle| handle.owner != results.owner),
-            inherited: Rank::default(),
-            chain_length: 0,
-            urgency: Urgency::Ordinary,
-            constraints: None,
-            strikes: None,
-            supervision: None,
-            ancestry: None,
-            origin: None,
-            failures: 0,
-            setbacks: None,
-            stall: None,
-            backup: None,
-            times_no_worker: 0,
-            times_raised: 0,
-            times_no_room: 0,
-            times_evicted: 0,
-            passing_shortage_since: None,
-            times_files_changed: 0,
-            times_too_late: 0,
-            times_shut_down: 0,
-            times_input_missing: 0,
-            sent_at: Time::default(),
-            longest_out: Duration::ZERO,
-            confined: Vec::new(),
-            is_unconfinable: false,
-            has_failed_confined: false,
-            awaits_revocations: false,
-            held_back_in: None,
-            is_acknowledged: false,
-            was_sent: false,
-            has_leave: true,
-            is_to_race: false,
-            is_woken_by_answer: false,
-            attempts: SmallVec::new(),
-            borrowed: Map::default(),
-            gives_up_recipe: false,
-            is_doubted: false,
-            raised: None,
-        };
+        let run = Run::new(kind, self.task(seq).handles.iter().any(|handle| handle.owner != results.owner));
         self.task(seq).unshield(results);
         assert!(self.task(seq).run.replace(Box::new(run)).is_none(), "task {seq:?} has two runs");
         self.cover(seq, results, services);
@@ -672,7 +681,8 @@ impl Tasks {
         if task.covers > 0 || task.dependents > 0 {
             return;
         }
-        self.bytes -= task.bytes();
+        let (bytes, step_bytes) = (task.bytes(), task.earlier.bytes());
+        (self.bytes, self.step_bytes) = (self.bytes - bytes, self.step_bytes - step_bytes);
         let task = self.all.remove(seq.first_output()).expect("it was just found");
         if task.is_doubted {
             results.remove_doubted_reader(&task.handles);
@@ -706,12 +716,20 @@ impl Tasks {
         self.all.len()
     }
 
-    pub fn covering(&self) -> usize {
-        self.covering
+    /// The tasks that are covering, with their earlier steps.
+    pub fn pending(&self) -> usize {
+        self.covering + self.pending_steps
+    }
+
+    pub fn step_bytes(&self) -> u64 {
+        self.step_bytes
     }
 
     pub fn validate(&self, results: &Results) {
         assert_eq!(self.all.iter().filter(|(_, task)| task.is_covering()).count(), self.covering);
+        let steps = |is_pending| self.iter().filter(move |(_, it)| it.run.is_some() == is_pending);
+        assert_eq!(steps(true).map(|(_, it)| it.earlier.len()).sum::<usize>(), self.pending_steps);
+        assert_eq!(steps(false).map(|(_, it)| it.earlier.bytes()).sum::<u64>(), self.step_bytes);
         results.validate_readers(
             self.iter().filter(|(_, task)| !task.is_shielded()).flat_map(|(_, task)| task.handles()),
         );

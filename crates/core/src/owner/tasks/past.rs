@@ -6,15 +6,17 @@
 use std::collections::VecDeque;
 use std::fmt;
 
+use super::stretches::Unfolded;
 use super::{Task, Tasks};
 use crate::owner::results::Results;
 use crate::owner::results::entry::{Entry, Value};
-use crate::{PastCall, Provenance, Seq, TaskSeq};
+use crate::{Call, PastCall, Provenance, Seq, TaskSeq};
 
 const RECENT_BYTES: usize = 2 << 20;
 const RECENT_INPUTS: usize = 8;
 const NOTABLE_BYTES: usize = 8 << 20;
 const NOTABLE_ANCESTORS: usize = 128;
+const STRETCHES_SEARCHED: usize = 256;
 
 #[derive(Clone, Default)]
 pub(super) struct Past {
@@ -40,6 +42,9 @@ impl Past {
                     self.recent.push(Provenance::Value(input.seq, value.clone()));
                 }
             }
+            if task.is_stretch() {
+                return task.unfold(seq).for_each(|step| self.recent.push(past_call(&task, &step, results)));
+            }
             let Task { template, args, handles, inputs, site, .. } = task;
             let (function, returns) = (template.function, template.returns);
             self.recent.push(Provenance::Call(PastCall {
@@ -62,7 +67,7 @@ impl Tasks {
             let all = self.past.all().rev();
             all.filter(|it| it.is_of(result)).min_by_key(|it| matches!(it, Provenance::Value(..))).cloned()
         };
-        self.recipe(result, results).or_else(remembered)
+        self.recipe(result, results).or_else(remembered).or_else(|| self.earlier_step(result, results))
     }
 
     /// The small value of a result that has been freed, if a remembered call was given it.
@@ -79,6 +84,10 @@ impl Tasks {
                 _ => self.recipe(seq, results),
             };
             done += 1;
+            if let Some(task) = self.all.get(seq).filter(|task| task.is_stretch()) {
+                let steps = task.unfold(TaskSeq::of_first_output(seq)).take(task.earlier.len());
+                steps.for_each(|step| self.past.notable.push(past_call(task, &step, results)));
+            }
             if let Some(Provenance::Call(call)) = &provenance {
                 for handle in call.handles.iter().take(NOTABLE_ANCESTORS - wanted.len()) {
                     if handle.owner == results.owner && !wanted.contains(&handle.seq) {
@@ -92,12 +101,25 @@ impl Tasks {
 
     fn recipe(&self, result: Seq, results: &Results) -> Option<Provenance> {
         let seq = results.task_of(result)?;
-        let &Task { ref template, ref args, ref handles, inputs, site, .. } =
-            self.get(seq).filter(|task| !task.is_packed())?;
-        let (function, returns, args, handles) =
-            (template.function, template.returns, args.clone(), handles.clone());
-        Some(Provenance::Call(PastCall { seq, function, returns, site, args, handles, inputs }))
+        let task = self.get(seq).filter(|task| !task.is_packed())?;
+        Some(past_call(task, &task.unfold(seq).last()?, results))
     }
+
+    /// The call of a result that has no entry, since it is inside one of the next stretches.
+    fn earlier_step(&self, result: Seq, results: &Results) -> Option<Provenance> {
+        self.all.iter_from(result).take(STRETCHES_SEARCHED).find_map(|(last, task)| {
+            let steps = task.unfold(TaskSeq::of_first_output(last));
+            let step = steps.take(task.earlier.len()).find(|step| step.seq.first_output() == result)?;
+            Some(past_call(task, &step, results))
+        })
+    }
+}
+
+fn past_call(task: &Task, step: &Unfolded, results: &Results) -> Provenance {
+    let Call { seq, site, args, inputs, carried, .. } = step.call_in(task, results.owner);
+    let (function, returns, count) = (step.template.function, step.template.returns, inputs.len() as u32);
+    let handles = if carried.is_empty() { inputs.into() } else { [inputs, carried].concat().into() };
+    Provenance::Call(PastCall { seq, function, returns, site, args, handles, inputs: count })
 }
 
 impl Provenance {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::ending::{self, RunEnd};
-use super::{Phase, Run, RunKind, Task, critical, hints, repeats, stalling};
+use super::{Phase, Run, RunKind, Task, critical, hints, repeats, stalling, stretches};
 use crate::context::Context;
 use crate::owner::actors;
 use crate::owner::copies::replicas;
@@ -98,6 +98,7 @@ pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, service
 }
 
 pub(in crate::owner) fn rebuild(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
+    stretches::split_unsent(state, task);
     state.tasks.begin_run(task, RunKind::Rebuild, &mut state.results, services);
     pacing::on_begun(state, task);
     verifying::prefer_own_platform(state, task, services);
@@ -126,6 +127,9 @@ pub(in crate::owner) fn restart(state: &mut OwnerState, seq: TaskSeq, reason: Re
         return false;
     }
     stalling::on_restart(state, seq);
+    if state.tasks.run(seq).was_sent {
+        stretches::split_unsent(state, seq);
+    }
     let run = state.tasks.run(seq);
     (run.phase, run.held_back_in) = (Phase::Waiting { input: 0 }, None);
     run.borrowed.retain(|_, answer| answer.is_none());
@@ -174,6 +178,7 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
         other => other,
     };
     match readiness {
+        Readiness::Failed(_) if state.tasks.task(seq).is_stretch() => stretches::split_unsent(state, seq),
         Readiness::Failed(failure) => failing::inherit(state, seq, failure, services),
         Readiness::Ready => {
             if !actors::take_over(state, seq)
@@ -196,8 +201,14 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
             watch_later_inputs(state, seq, input + 1..last, &services.cx);
             (input..last).for_each(|input| ask_for(state, seq, input, services));
             let leader = state.results.task_of(missing.seq).filter(|_| is_own);
-            if leader.is_some_and(|leader| follow(state, leader, seq, services)) {
-                extend_lane(state, seq, services);
+            let Some(leader) = leader.filter(|&it| matches!(state.tasks.phase(it), Some(Phase::Placed(..))))
+            else {
+                return;
+            };
+            if state.tasks.get(seq).is_some_and(|task| stretches::may_merge(state, seq, task)) {
+                state.stretches.follow_later(leader);
+            } else if let Some(follower) = follow(state, leader, seq, services) {
+                extend_lane(state, follower, services);
             }
         }
     }
@@ -386,19 +397,21 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
         return;
     }
     let Some(Choice { node, footprint, .. }) = reconsider(state, seq, choice, services) else { return };
+    let seq = stretches::prepare(state, seq, services);
     let lane = send(state, seq, node, None, services);
     if let Some(footprint) = footprint {
         services.placement.attach_footprint(node, lane, footprint);
     }
     extend_lane(state, seq, services);
     for sibling in hints::siblings(state, seq) {
-        let task = state.tasks.get(sibling).expect("it is ready");
+        let Some(task) = state.tasks.get(sibling) else { continue };
         let can_go = task.phase() == Some(Phase::Ready)
             && task.constraints().is_none()
             && services.placement.policy.can_overfill(node, &task.template)
             && matches!(readiness(state, sibling, 0, None, services), Readiness::Ready)
             && !overlaps::hold_back(state, sibling, services);
         if can_go {
+            let sibling = stretches::prepare(state, sibling, services);
             send(state, sibling, node, None, services);
             extend_lane(state, sibling, services);
         }
@@ -455,19 +468,19 @@ pub(in crate::owner) fn extend_lane(state: &mut OwnerState, mut leader: TaskSeq,
         let waiting = task.outputs(leader).flat_map(|output| state.waiters.tasks(output));
         let candidates: SmallVec<[TaskSeq; FOLLOWER_CANDIDATES]> =
             waiting.take(FOLLOWER_CANDIDATES).copied().collect();
-        match candidates.into_iter().find(|&candidate| follow(state, leader, candidate, services)) {
+        match candidates.into_iter().find_map(|candidate| follow(state, leader, candidate, services)) {
             Some(follower) => leader = follower,
             None => return,
         }
     }
 }
 
-/// Sends a waiting task to follow the leader's attempt, if that will give it all that it lacks.
-fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut Services) -> bool {
-    let (Some(ahead), Some(task)) = (state.tasks.get(leader), state.tasks.get(seq)) else { return false };
+/// Sends a waiting task to follow the leader's attempt, if that will give it all that it lacks. Returns the task that was sent.
+fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut Services) -> Option<TaskSeq> {
+    let (ahead, task) = (state.tasks.get(leader)?, state.tasks.get(seq)?);
     let (Some(Phase::Placed(node, attempt)), Some(Phase::Waiting { input })) = (ahead.phase(), task.phase())
     else {
-        return false;
+        return None;
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them, and may be given up.
     let can_follow = !state.is_suspended()
@@ -487,11 +500,12 @@ fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut 
         && matches!(readiness_of_nested_reads(state, seq, input as usize, &services.cx), Readiness::Ready)
         && overlaps::admit(state, seq, services) != Admission::NotYet
         && pacing::may_follow(state, seq, services);
-    if can_follow {
+    can_follow.then(|| {
+        let seq = stretches::prepare(state, seq, services);
         let follower = send(state, seq, node, Some((leader, attempt)), services);
         state.followers.on_sent(node, attempt, follower, seq);
-    }
-    can_follow
+        seq
+    })
 }
 
 /// Whether all of a task's inputs can be read now.
@@ -508,7 +522,7 @@ fn readiness(
     services: &Services,
 ) -> Readiness {
     let task = state.tasks.get(seq).expect("it has a run");
-    for (index, &input) in task.inputs().iter().enumerate().skip(from) {
+    for (index, &input) in task.first_inputs().iter().enumerate().skip(from) {
         let failure = match state.results.own(input) {
             Some(entry) if entry.is_available(&services.cx) => match &entry.value {
                 Value::Failed(failure) => Some(failure.clone()),
@@ -583,7 +597,7 @@ fn send(
     leader: Option<(TaskSeq, AttemptId)>,
     services: &mut Services,
 ) -> AttemptId {
-    let id = services.placement.new_attempt();
+    let id = services.placement.new_attempts(1 + state.tasks.task(seq).earlier.len());
     state.tasks.cover(seq, &mut state.results, services);
     state.attempts_outstanding += 1;
     let name = state.results.owner.task(seq);
@@ -625,6 +639,10 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
+    if task.is_stretch() {
+        stretches::send(state, seq, node, attempt, services);
+        return id;
+    }
     services.placement.send(node, attempt, &task.template, &mut services.cx);
     if let Some(constraints) = task.constraints() {
         services.placement.constrain(node, id, Some(constraints.clone()));
@@ -643,33 +661,41 @@ pub(in crate::owner) fn inputs_for(
     leader: Option<(TaskSeq, AttemptId)>,
     services: &mut Services,
 ) -> Vec<Input> {
-    let task = state.tasks.get(seq).expect("it has a run");
-    let inputs = task.inputs().iter().map(|&input| {
-        let answer = match state.results.own(input) {
-            Some(&Entry { retains, .. }) => {
-                let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
-                if let Some(Answer::Stored(location)) = &mut answer {
-                    state.results.add_source_near(node, location, &mut services.cx);
-                    services.hubs.route(location, retains as usize, node, &services.cx.roster, |hub| {
-                        services.placement.policy.is_well(hub)
-                    });
-                }
-                answer
+    let inputs = SmallVec::<[_; 4]>::from_slice(state.tasks.task(seq).first_inputs());
+    inputs.into_iter().map(|input| input_for(state, seq, input, node, leader, services)).collect()
+}
+
+pub(super) fn input_for(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    input: ResultId,
+    node: NodeId,
+    leader: Option<(TaskSeq, AttemptId)>,
+    services: &mut Services,
+) -> Input {
+    let answer = match state.results.own(input) {
+        Some(&Entry { retains, .. }) => {
+            let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
+            if let Some(Answer::Stored(location)) = &mut answer {
+                state.results.add_source_near(node, location, &mut services.cx);
+                services.hubs.route(location, retains as usize, node, &services.cx.roster, |hub| {
+                    services.placement.policy.is_well(hub)
+                });
             }
-            None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
-        };
-        match (answer.map(|answer| services.route(answer, node)), leader) {
-            (Some(Answer::Inline(bytes, renames)), _) => Input::Inline(bytes, renames),
-            (Some(Answer::Stored(location)), _) => Input::Stored(location),
-            (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
-            (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
+            answer
         }
-    });
-    inputs.collect()
+        None => state.tasks.run(seq).borrowed[&input].clone(),
+    };
+    match (answer.map(|answer| services.route(answer, node)), leader) {
+        (Some(Answer::Inline(bytes, renames)), _) => Input::Inline(bytes, renames),
+        (Some(Answer::Stored(location)), _) => Input::Stored(location),
+        (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
+        (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
+    }
 }
 
 fn is_sole_reader(state: &OwnerState, leader: TaskSeq, follower: &Task) -> bool {
-    let mut inputs = SmallVec::<[_; 4]>::from_slice(follower.inputs());
+    let mut inputs = SmallVec::<[_; 4]>::from_slice(follower.first_inputs());
     inputs.sort_unstable();
     let mut outputs = state.tasks.get(leader).into_iter().flat_map(|task| task.outputs(leader));
     outputs.all(|output| {

@@ -1,0 +1,91 @@
+//! Routes what is said of [stretches](crate::Stretch), and has an owner split one before any other part looks at its steps.
+//!
+//! Placement knows a stretch as one attempt, which has the number of its last step. Only the driver has any.
+
+use super::Node;
+use crate::policy::lanes::Ended;
+use crate::wire::require;
+use crate::{
+    ActorMessage, AttemptId, CopyId, Message, NodeId, Outcome, PassedStep, ProcessId, Stretch, TaskId,
+    Violation,
+};
+
+impl Node {
+    pub(super) fn admit_stretch(&mut self, from: NodeId, stretch: &Stretch) -> Result<(), Violation> {
+        self.admit_run(from, &stretch.first)?;
+        self.admission.check_order(from, AttemptId(stretch.first.id.0 + stretch.later.len() as u64))?;
+        self.runner.check_stretch(from, stretch)
+    }
+
+    pub(super) fn admit_passed(
+        &self,
+        from: NodeId,
+        passed: &[PassedStep],
+        last: AttemptId,
+    ) -> Result<(), Violation> {
+        let mut attempts = PassedStep::attempts_before(last, passed).map(|(attempt, _)| attempt);
+        let first = attempts.next().expect("its limits have been checked");
+        if self.owners.stretch_with(from, last).is_some_and(|(start, _)| start <= first) {
+            return Ok(());
+        }
+        let has_one_output = |task: TaskId| {
+            task.owner.process == ProcessId::DRIVER
+                && self.owners.get(task.owner).is_none_or(|owner| owner.returns_of(task.seq) == Some(1))
+        };
+        let is_step = |attempt| self.outstanding_task(from, attempt).is_some_and(has_one_output);
+        require(is_step(first) && attempts.all(is_step), "the end of a step that is not outstanding")
+    }
+
+    /// The task of an attempt, or that of the stretch which it is a step of.
+    pub(super) fn outstanding_task(&self, runner: NodeId, attempt: AttemptId) -> Option<TaskId> {
+        let task = self.services.placement.task_of(runner, attempt);
+        task.or_else(|| Some(self.owners.stretch_with(runner, attempt)?.1))
+    }
+
+    /// Makes the step that the message is about an attempt of its own.
+    pub(super) fn single_out_subject(&mut self, from: NodeId, message: &Message) {
+        let (Message::Ended { attempt, .. }
+        | Message::Withheld { attempt, .. }
+        | Message::Shelved(attempt, _)
+        | Message::Prepared(attempt)
+        | Message::LongRun { attempt, .. }
+        | Message::HasChildren(attempt)
+        | Message::HasItemErrors(attempt)
+        | Message::Actor(ActorMessage::HasUnstartedCalls { attempt, .. })) = *message
+        else {
+            return;
+        };
+        if self.owners.stretch_with(from, attempt).is_some()
+            && let Some(driver) = self.owners.of(ProcessId::DRIVER)
+        {
+            driver.single_out_step(from, attempt, &mut self.services);
+        }
+    }
+
+    /// Call it before the attempts on that node are blamed, watched, given up or made again. `None` is every node.
+    pub(super) fn split_stretches_on(&mut self, runner: Option<NodeId>) {
+        if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
+            driver.split_stretches_on(runner, &mut self.services);
+        }
+    }
+
+    pub(super) fn on_steps_ended(
+        &mut self,
+        from: NodeId,
+        passed: &[PassedStep],
+        last: AttemptId,
+        outcome: Outcome,
+    ) {
+        let driver = self.owners.of(ProcessId::DRIVER);
+        if !driver.is_some_and(|driver| driver.on_steps_passed(from, passed, last, &mut self.services)) {
+            for (attempt, step) in PassedStep::attempts_before(last, passed) {
+                let (services, outcome) = (&mut self.services, step.outcome());
+                let ended = services.placement.on_ended(from, attempt, &outcome, &mut services.cx);
+                let ended = Ended { is_passed_on: true, ..ended.expect("an attempt ends once") };
+                self.owners.on_ended(from, ended, outcome, services);
+                self.on_dropped(from, CopyId { result: ended.task.first_output(), checksum: step.checksum });
+            }
+        }
+        self.on_ended(from, last, outcome);
+    }
+}

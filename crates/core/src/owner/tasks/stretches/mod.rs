@@ -1,0 +1,341 @@
+//! Consecutive steps of a chain as one task, so that a result which nobody can read costs its owner next to nothing.
+//!
+//! When a driver drops the handle of a task that has not been sent, and one waiting task is the result's only reader, the two
+//! are *merged* into a [stretch](crate::Stretch). That is one task with one result, one ticket and one attempt. It has the
+//! number of its last step.
+//!
+//! **A stretch takes only the path on which nothing goes wrong: a first run, with one attempt, that returns.** Before anything
+//! else happens to it, it is *split*, which leaves the tables as they would be if its steps had never been merged. So no rule
+//! for failures, retries, cancels or rebuilds has to know of stretches.
+
+mod steps;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Included, Unbounded};
+
+use smallvec::SmallVec;
+
+pub(in crate::owner) use self::steps::{Steps, Unfolded};
+use super::{Phase, Task, starting};
+use crate::owner::results::entry::{Entry, Stage, Value};
+use crate::owner::state::OwnerState;
+use crate::policy::Scheduler;
+use crate::services::Services;
+use crate::{
+    Attempt, AttemptId, LaterStep, NodeId, PassedStep, ProcessId, ResultId, Role, STRETCH_INPUTS_LIMIT,
+    STRETCH_STEPS_LIMIT, Seq, Stretch, TaskSeq, Template,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::owner) struct Stretches {
+    /// Those that are outstanding, by their runners and their last attempts.
+    sent: BTreeMap<(NodeId, AttemptId), Sent>,
+    /// Placed tasks that new ones may follow. That waits for the poll, by when more handles may have been dropped.
+    leaders: VecDeque<TaskSeq>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    first: AttemptId,
+    task: TaskSeq,
+}
+
+impl Stretches {
+    /// The first attempt and the task of the outstanding stretch that has this step.
+    pub fn with(&self, runner: NodeId, attempt: AttemptId) -> Option<(AttemptId, TaskSeq)> {
+        let (&(node, _), sent) = self.sent.range((runner, attempt)..).next()?;
+        (node == runner && sent.first <= attempt).then_some((sent.first, sent.task))
+    }
+
+    pub fn follow_later(&mut self, leader: TaskSeq) {
+        if self.leaders.back() != Some(&leader) {
+            self.leaders.push_back(leader);
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.leaders.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.sent.len() + self.leaders.len()
+    }
+}
+
+/// Extends one of the lanes that new tasks may follow. Returns whether there was any.
+pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    state.stretches.leaders.pop_front().map(|leader| starting::extend_lane(state, leader, services)).is_some()
+}
+
+// Merging
+
+/// Whether the task could become a step of a stretch, or gain more steps.
+pub(in crate::owner) fn may_merge(state: &OwnerState, seq: TaskSeq, task: &Task) -> bool {
+    let Template { role, returns, verify, spread, submits, stream, .. } = *task.template;
+    let is_anywhere = task.template.chosen_node().is_none() && task.template.affinity.is_none() && !spread;
+    let is_untried = task.run.as_ref().is_some_and(|run| {
+        !run.is_rebuild
+            && !run.was_sent
+            && !run.has_borrowed_handles
+            && run.stall.is_none()
+            && run.constraints.is_none()
+    });
+    // A worker's tasks are known by name to the leases of their parents.
+    state.results.owner.process == ProcessId::DRIVER
+        && (role, returns, verify, submits, stream) == (Role::Task, 1, true, false, None)
+        && is_anywhere
+        && is_untried
+        && task.carried().is_empty()
+        && !seq.first_output().is_twin()
+        && !state.dormant.contains(seq)
+}
+
+/// The driver has dropped a handle. A ready task is merged only as it is sent, since its ticket would go stale.
+pub(in crate::owner) fn on_released(state: &mut OwnerState, result: Seq, policy: &Scheduler) {
+    let maker = TaskSeq::of_first_output(result);
+    let Some(task) = state.tasks.get(maker) else { return };
+    let Some(Phase::Waiting { input }) = task.phase() else { return };
+    let awaited = task.inputs().get(input as usize).map(|input| input.seq);
+    if let Some(reader) = merge_into_reader(state, maker, policy)
+        && !awaited.is_some_and(|awaited| state.waiters.replace_task(awaited, maker, reader))
+    {
+        state.runnable.push_back(reader);
+    }
+}
+
+/// Returns the reader, if the two are now one task.
+fn merge_into_reader(state: &mut OwnerState, maker: TaskSeq, policy: &Scheduler) -> Option<TaskSeq> {
+    let result = maker.first_output();
+    let entry = state.results.get(result)?;
+    if !matches!(entry, Entry { stage: Stage::Pending, holds: 1, task_holds: 1, retains: 1, .. })
+        || entry.was_contained_early
+        || state.results.is_named(result)
+    {
+        return None;
+    }
+    let reader = state.waiters.sole_task(result)?;
+    let (first, next) = (state.tasks.get(maker)?, state.tasks.get(reader)?);
+    let read_at = next.first_inputs().iter().position(|input| input.seq == result)?;
+    let (one, other) = (&first.template, &next.template);
+    let are_alike = std::sync::Arc::ptr_eq(one, other)
+        || (one.needs == other.needs && one.worker_key() == other.worker_key() && one.backup == other.backup);
+    let can_merge = are_alike
+        && matches!(next.phase(), Some(Phase::Waiting { .. }))
+        && may_merge(state, maker, first)
+        && may_merge(state, reader, next)
+        && first.rank() == next.rank()
+        && first.run.as_ref().is_some_and(|run| !run.is_acknowledged)
+        && policy.avoids_spot(one) == policy.avoids_spot(other)
+        && first.earlier.len() + next.earlier.len() + 2 <= STRETCH_STEPS_LIMIT
+        && first.inputs().len() + next.inputs().len() <= STRETCH_INPUTS_LIMIT;
+    can_merge.then(|| {
+        state.waiters.forget(result);
+        state.tasks.merge(maker, reader, read_at, &mut state.results);
+        reader
+    })
+}
+
+// Sending
+
+/// Gives a task that is about to be sent all the later steps that have their inputs, and no others. Returns the task to send.
+pub(super) fn prepare(state: &mut OwnerState, mut seq: TaskSeq, services: &Services) -> TaskSeq {
+    loop {
+        let task = state.tasks.get(seq).expect("it has a run");
+        let is_missing = |input: &ResultId| {
+            let entry = state.results.get(input.seq).expect("it is held");
+            !entry.is_available(&services.cx) || matches!(entry.value, Value::Failed(_))
+        };
+        // Its own value will be doubted, which its runner cannot tell.
+        let may_change = |input: &ResultId| state.results.get(input.seq).is_some_and(Entry::may_change);
+        let steps_to_send = task.unfold(seq).enumerate().find_map(|(index, step)| {
+            let inputs = &task.inputs()[step.inputs];
+            let lacks_input = index > 0 && inputs.iter().any(is_missing);
+            (lacks_input || inputs.iter().any(may_change)).then_some(index + usize::from(!lacks_input))
+        });
+        match steps_to_send {
+            Some(count) if count > task.earlier.len() => return seq,
+            Some(count) => {
+                state.runnable.push_back(seq);
+                return state.tasks.split(seq, count, &mut state.results);
+            }
+            None => {}
+        }
+        match merge_into_reader(state, seq, &services.placement.policy) {
+            Some(reader) => seq = reader,
+            None => return seq,
+        }
+    }
+}
+
+/// Sends a stretch. `first` is the attempt of its first step, but for the call.
+pub(super) fn send(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    node: NodeId,
+    first: Attempt,
+    services: &mut Services,
+) {
+    let task = state.tasks.get(seq).expect("it has a run");
+    let mut shared = SmallVec::<[ResultId; 32]>::new();
+    let mut place_of = |input: ResultId| {
+        let place = shared.iter().position(|it| it.seq == input.seq).unwrap_or(shared.len());
+        shared.extend((place == shared.len()).then_some(input));
+        place as u8
+    };
+    let later = task.unfold(seq).skip(1).map(|step| LaterStep {
+        task: step.seq,
+        template: step.template.id,
+        args: step.args.clone(),
+        inputs: step.inputs_in(task).map(|input| input.map(&mut place_of)).collect(),
+    });
+    let later: Vec<_> = later.collect();
+    let (last, step) = (first.id, &task.earlier[0]);
+    let first = Attempt {
+        id: AttemptId(last.0 - later.len() as u64),
+        task: first.task.owner.task(step.seq),
+        template: step.template.id,
+        args: step.args.clone(),
+        ..first
+    };
+    state.stretches.sent.insert((node, last), Sent { first: first.id, task: seq });
+    let inputs = shared.into_iter().map(|input| starting::input_for(state, seq, input, node, None, services));
+    let stretch = Stretch { first, later, inputs: inputs.collect() };
+    let templates = state.tasks.get(seq).expect("it has a run").unfold(seq).map(|step| step.template);
+    services.placement.send_stretch(node, stretch, templates, &mut services.cx);
+}
+
+// Ending
+
+/// Notes what the steps before `last` have returned. Returns whether they are exactly the earlier steps of that attempt. If not,
+/// because the stretch has been split among them, each is an attempt of its own afterwards.
+pub(in crate::owner) fn on_passed(
+    state: &mut OwnerState,
+    runner: NodeId,
+    passed: &[PassedStep],
+    last: AttemptId,
+    services: &mut Services,
+) -> bool {
+    let first = AttemptId(last.0 - passed.len() as u64);
+    split_before(state, runner, first, services);
+    split_before(state, runner, AttemptId(last.0 + 1), services);
+    let Some((_, task)) = state.stretches.with(runner, last).filter(|&(start, _)| start == first) else {
+        (first.0 + 1..=last.0).rev().for_each(|step| split_before(state, runner, AttemptId(step), services));
+        return false;
+    };
+    state.stretches.sent.remove(&(runner, last));
+    let steps = &mut state.tasks.task(task).earlier;
+    steps.record(passed);
+    services.placement.add_lane_time(runner, last, steps.ran_us());
+    true
+}
+
+/// Counts the earlier steps of a task whose run is ending. They have returned, whatever becomes of the last.
+pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq) {
+    let OwnerState { tasks, chain_lengths, sites, tally, .. } = state;
+    let steps = &tasks.get(seq).expect("it had a run").earlier;
+    for step in steps.iter() {
+        chain_lengths.remove(step.chain_length);
+        sites.progress(step.site).succeeded += 1;
+    }
+    let (count, bytes) = (steps.len(), steps.bytes());
+    tally.finished += count as u64;
+    tasks.pending_steps -= count;
+    tasks.step_bytes += bytes;
+}
+
+// Splitting
+
+/// Makes each step of a task a task of its own.
+pub(in crate::owner) fn split(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    match state.tasks.get(seq).filter(|task| task.is_stretch()).map(Task::phase) {
+        Some(Some(Phase::Placed(runner, last))) => {
+            let (first, _) = state.stretches.with(runner, last).expect("it is outstanding");
+            (first.0 + 1..=last.0)
+                .rev()
+                .for_each(|step| split_before(state, runner, AttemptId(step), services));
+        }
+        // Its steps have all returned, and `restart` splits it if they are to run again.
+        Some(Some(Phase::Securing { .. })) | None => {}
+        Some(_) => split_unsent(state, seq),
+    }
+}
+
+/// The same, for a task that has no attempt outstanding.
+pub(in crate::owner) fn split_unsent(state: &mut OwnerState, mut seq: TaskSeq) {
+    while let Some(task) = state.tasks.get(seq).filter(|task| task.is_stretch()) {
+        assert!(
+            task.run.as_ref().is_none_or(|run| run.attempts.is_empty()),
+            "{seq:?} has been sent: {task:?}"
+        );
+        let (rest, is_pending) = (seq, task.run.is_some());
+        seq = state.tasks.split(seq, task.earlier.len(), &mut state.results);
+        if is_pending {
+            state.runnable.extend([rest, seq]);
+        }
+    }
+}
+
+/// Splits all the stretches that are outstanding on a node, or on any.
+pub(in crate::owner) fn split_on(state: &mut OwnerState, runner: Option<NodeId>, services: &mut Services) {
+    let bound = |attempt| runner.map_or(Unbounded, |node| Included((node, AttemptId(attempt))));
+    while let Some((_, sent)) = state.stretches.sent.range((bound(0), bound(u64::MAX))).next() {
+        split(state, sent.task, services);
+    }
+}
+
+/// If a stretch follows this attempt, its first step becomes a task of its own.
+pub(super) fn single_out_follower(
+    state: &mut OwnerState,
+    runner: NodeId,
+    leader: AttemptId,
+    services: &mut Services,
+) {
+    let follower =
+        state.followers.pending_behind(leader).and_then(|(_, last)| state.stretches.with(runner, last));
+    if let Some((first, _)) = follower {
+        split_before(state, runner, AttemptId(first.0 + 1), services);
+    }
+}
+
+/// If this attempt is a later step of a stretch, the steps before it become a task of their own, whose attempt it follows.
+pub(in crate::owner) fn split_before(
+    state: &mut OwnerState,
+    runner: NodeId,
+    step: AttemptId,
+    services: &mut Services,
+) {
+    let Some((first, seq)) = state.stretches.with(runner, step).filter(|&(first, _)| first < step) else {
+        return;
+    };
+    let Some(Phase::Placed(_, last)) = state.tasks.phase(seq) else {
+        unreachable!("{seq:?} is outstanding, and should have been split: {:?}", state.tasks.get(seq))
+    };
+    let (leader, end) =
+        (state.tasks.split(seq, (step.0 - first.0) as usize, &mut state.results), AttemptId(step.0 - 1));
+    state.tasks.cover(leader, &mut state.results, services);
+    state.tasks.run(leader).attempts.push((runner, end));
+    state.attempts_outstanding += 1;
+    state.waiters.add_task(leader.first_output(), seq);
+    state.stretches.sent.remove(&(runner, last));
+    for (task, first, last) in [(leader, first, end), (seq, step, last)] {
+        state.tasks.run(task).phase = Phase::Placed(runner, last);
+        state.stretches.sent.extend((first < last).then_some(((runner, last), Sent { first, task })));
+    }
+    let (name, function) = (state.results.owner.task(leader), state.tasks.task(leader).template.function);
+    let followed = services.placement.insert_leader(runner, last, (end, name, function));
+    state.followers.insert_leader(runner, followed, (end, leader), (last, seq));
+}
+
+pub(in crate::owner) fn validate(state: &OwnerState, services: &Services) {
+    for (seq, task) in state.tasks.iter().filter(|(_, task)| task.is_stretch()) {
+        let Some(run) = &task.run else { continue };
+        let is_sent = |&(runner, last): &_| {
+            run.phase == Phase::Placed(runner, last) && state.stretches.sent[&(runner, last)].task == seq
+        };
+        let has_remains = services.placement.has_remains(state.results.owner.task(seq));
+        assert!(
+            !run.is_rebuild && run.strikes.is_none() && !has_remains && run.attempts.iter().all(is_sent),
+            "{seq:?} should have been split: {task:?}"
+        );
+    }
+}
