@@ -11,6 +11,13 @@ use crate::{
 };
 
 impl Node {
+    /// Call it before anything that may look at the driver's tables, other than the driver's next call or release.
+    pub(super) fn enter_tail(&mut self) {
+        if self.owners.enter_tail(&mut self.services) {
+            self.route_signals();
+        }
+    }
+
     pub(super) fn admit_stretch(&mut self, from: NodeId, stretch: &Stretch) -> Result<(), Violation> {
         self.admit_run(from, &stretch.first)?;
         self.admission.check_order(from, AttemptId(stretch.first.id.0 + stretch.later.len() as u64))?;

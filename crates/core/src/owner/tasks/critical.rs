@@ -38,8 +38,9 @@ pub(in crate::owner) fn judge(state: &mut OwnerState, seq: TaskSeq) -> Vec<TaskS
         has_few_readers &= entry.retains <= MOST_READERS;
         is_after_critical &= run.urgency.is_critical();
     }
-    let length = longest.saturating_add(1);
-    state.tasks.run(seq).chain_length = length;
+    let task = state.tasks.task(seq);
+    let length = task.earlier.measure(longest, &mut state.chain_lengths).saturating_add(1);
+    task.run.as_mut().expect("it has just begun").chain_length = length;
     let is_outlier = state.chain_lengths.add(length);
     let is_reader = longest > 0 && is_after_critical && has_few_readers;
     // A chain that never ends must not stay ahead of everything else for ever.

@@ -9,14 +9,17 @@
 //! for failures, retries, cancels or rebuilds has to know of stretches.
 
 mod steps;
+mod tail;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Included, Unbounded};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 pub(in crate::owner) use self::steps::{Steps, Unfolded};
-use super::{Phase, Task, starting};
+pub(in crate::owner) use self::tail::Tail;
+use super::{Phase, Run, Task, starting};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::state::OwnerState;
 use crate::policy::Scheduler;
@@ -71,23 +74,28 @@ pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) ->
 
 /// Whether the task could become a step of a stretch, or gain more steps.
 pub(in crate::owner) fn may_merge(state: &OwnerState, seq: TaskSeq, task: &Task) -> bool {
-    let Template { role, returns, verify, spread, submits, stream, .. } = *task.template;
-    let is_anywhere = task.template.chosen_node().is_none() && task.template.affinity.is_none() && !spread;
-    let is_untried = task.run.as_ref().is_some_and(|run| {
-        !run.is_rebuild
-            && !run.was_sent
-            && !run.has_borrowed_handles
-            && run.stall.is_none()
-            && run.constraints.is_none()
-    });
+    let is_untried =
+        |run: &Run| !run.is_rebuild && !run.was_sent && run.stall.is_none() && run.constraints.is_none();
     // A worker's tasks are known by name to the leases of their parents.
     state.results.owner.process == ProcessId::DRIVER
-        && (role, returns, verify, submits, stream) == (Role::Task, 1, true, false, None)
-        && is_anywhere
-        && is_untried
+        && is_plain(&task.template)
+        && task.run.as_ref().is_some_and(|run| is_untried(run) && !run.has_borrowed_handles)
         && task.carried().is_empty()
         && !seq.first_output().is_twin()
         && !state.dormant.contains(seq)
+}
+
+fn is_plain(template: &Template) -> bool {
+    let Template { role, returns, verify, spread, submits, stream, affinity, .. } = *template;
+    let may_run_anywhere = template.chosen_node().is_none() && affinity.is_none() && !spread;
+    may_run_anywhere && (role, returns, verify, submits, stream) == (Role::Task, 1, true, false, None)
+}
+
+/// Whether the tasks of two plain templates may be placed as one.
+fn are_alike(one: &Arc<Template>, other: &Arc<Template>, policy: &Scheduler) -> bool {
+    Arc::ptr_eq(one, other)
+        || ((&one.needs, one.worker_key(), one.backup) == (&other.needs, other.worker_key(), other.backup)
+            && policy.avoids_spot(one) == policy.avoids_spot(other))
 }
 
 /// The driver has dropped a handle. A ready task is merged only as it is sent, since its ticket would go stale.
@@ -116,16 +124,12 @@ fn merge_into_reader(state: &mut OwnerState, maker: TaskSeq, policy: &Scheduler)
     let reader = state.waiters.sole_task(result)?;
     let (first, next) = (state.tasks.get(maker)?, state.tasks.get(reader)?);
     let read_at = next.first_inputs().iter().position(|input| input.seq == result)?;
-    let (one, other) = (&first.template, &next.template);
-    let are_alike = std::sync::Arc::ptr_eq(one, other)
-        || (one.needs == other.needs && one.worker_key() == other.worker_key() && one.backup == other.backup);
-    let can_merge = are_alike
+    let can_merge = are_alike(&first.template, &next.template, policy)
         && matches!(next.phase(), Some(Phase::Waiting { .. }))
         && may_merge(state, maker, first)
         && may_merge(state, reader, next)
         && first.rank() == next.rank()
         && first.run.as_ref().is_some_and(|run| !run.is_acknowledged)
-        && policy.avoids_spot(one) == policy.avoids_spot(other)
         && first.earlier.len() + next.earlier.len() + 2 <= STRETCH_STEPS_LIMIT
         && first.inputs().len() + next.inputs().len() <= STRETCH_INPUTS_LIMIT;
     can_merge.then(|| {
@@ -142,8 +146,8 @@ pub(super) fn prepare(state: &mut OwnerState, mut seq: TaskSeq, services: &Servi
     loop {
         let task = state.tasks.get(seq).expect("it has a run");
         let is_missing = |input: &ResultId| {
-            let entry = state.results.get(input.seq).expect("it is held");
-            !entry.is_available(&services.cx) || matches!(entry.value, Value::Failed(_))
+            let entry = state.results.get(input.seq);
+            entry.is_none_or(|it| !it.is_available(&services.cx) || matches!(it.value, Value::Failed(_)))
         };
         // Its own value will be doubted, which its runner cannot tell.
         let may_change = |input: &ResultId| state.results.get(input.seq).is_some_and(Entry::may_change);

@@ -12,6 +12,7 @@ use crate::owner::lineage::pacing::FirstRun;
 use crate::owner::results::Results;
 use crate::owner::results::entry::{Entry, Stage};
 use crate::owner::tasks::{CODE_UNIT_BYTES, HEAD_START_LIMIT, Phase, Run, RunKind, Task, Tasks};
+use crate::policy::ChainLengths;
 use crate::{Blob, Call, Digest, OwnerId, PassedStep, ResultId, Seq, SiteId, TaskSeq, Template};
 
 /// Most tasks have none, and then this takes one word.
@@ -59,7 +60,7 @@ impl std::ops::Deref for Steps {
 }
 
 impl Steps {
-    fn new(steps: Vec<Step>) -> Self {
+    pub(super) fn new(steps: Vec<Step>) -> Self {
         Self((!steps.is_empty()).then(|| Box::new(steps)))
     }
 
@@ -74,6 +75,16 @@ impl Steps {
         self.iter().fold(0, |sum, step| sum.saturating_add(step.ran_us))
     }
 
+    /// Gives each step its chain's length, if the first follows one of `length`. Returns the length before the task's own step.
+    pub fn measure(&mut self, mut length: u16, lengths: &mut ChainLengths) -> u16 {
+        for step in self.0.iter_mut().flat_map(|steps| steps.iter_mut()) {
+            length = length.saturating_add(1);
+            step.chain_length = length;
+            lengths.add(length);
+        }
+        length
+    }
+
     pub(super) fn record(&mut self, passed: &[PassedStep]) {
         for (step, passed) in self.0.iter_mut().flat_map(|steps| steps.iter_mut()).zip(passed) {
             (step.digest, step.ran_us) = (passed.digest, passed.ran_us);
@@ -83,6 +94,28 @@ impl Steps {
 }
 
 impl Step {
+    pub(super) fn new(
+        Call { seq, site, args, inputs, .. }: Call,
+        template: Arc<Template>,
+        read_at: usize,
+    ) -> Self {
+        let (inputs, read_at, digest) = (inputs.len() as u8, read_at as u8, Digest(0));
+        let (code_units, chain_length, ran_us, output_kib) = Default::default();
+        Self {
+            seq,
+            template,
+            args,
+            site,
+            code_units,
+            chain_length,
+            inputs,
+            read_at,
+            digest,
+            ran_us,
+            output_kib,
+        }
+    }
+
     /// It counts as having ended with its task.
     pub fn first_run(&self, task: &Task) -> FirstRun {
         FirstRun::of(u64::from(self.output_kib) << 10, self.ran_us, task.first_run.ended())
@@ -137,6 +170,15 @@ impl Task {
 }
 
 impl Tasks {
+    /// Gives a task that has just been entered its earlier steps. It has been entered with their inputs.
+    pub fn set_earlier(&mut self, seq: TaskSeq, steps: Steps) {
+        let Some(first) = steps.first().map(|step| step.seq.first_output()) else { return };
+        self.pending_steps += steps.len();
+        let task = self.task(seq);
+        task.stand_with(seq, task.seniority(seq).min(first));
+        task.earlier = steps;
+    }
+
     /// Makes a task the first steps of the only reader of its result, which has that as its `read_at`th input.
     /// Neither may have been sent. The reader takes the other's phase and its place in line.
     pub(super) fn merge(&mut self, maker: TaskSeq, reader: TaskSeq, read_at: usize, results: &mut Results) {
