@@ -56,6 +56,13 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
 }
 
 #[test]
+fn no_step_of_a_stretch_runs_twice_without_a_fault() {
+    for seed in 0..100 {
+        passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_stretches(seed) });
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for plan in (0..10).map(Plan::from_seed) {
         assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));
