@@ -194,7 +194,11 @@ pub(super) fn send(
     });
     let later: Vec<_> = later.collect();
     let (last, step) = (first.id, &task.earlier[0]);
+    let other_functions = task.earlier.iter().filter(|step| step.template.function != task.template.function);
+    let expected_ms =
+        other_functions.map(|step| services.placement.policy.expected_ms(&step.template, false));
     let first = Attempt {
+        expected_ms: expected_ms.fold(first.expected_ms, u16::max),
         id: AttemptId(last.0 - later.len() as u64),
         task: first.task.owner.task(step.seq),
         template: step.template.id,
