@@ -68,9 +68,10 @@ def for_each_call(counts, call_count):
         ("task", lambda: 1, 0),
         ("task", lambda: tenure.put(np.arange(1000.0)), 0),
         ("task", lambda: np.arange(1000.0), 1),
+        ("task", lambda: (1, {"rate": 0.5}), 0),
         ("actor", lambda: 1, 5),
     ],
-    ids=["task", "task with a stored array", "task with an array", "actor"],
+    ids=["task", "task with a stored array", "task with an array", "task with a tuple", "actor"],
 )
 def test_the_python_frames_of_an_empty_call_are_counted(one_worker, kind, argument, most):
     call, value = remote_call(kind), argument()

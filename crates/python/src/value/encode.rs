@@ -9,7 +9,7 @@ use pyo3::types::{PyBytes, PyType};
 use tenure_codec::{Digesting, Form, Header, Layout};
 use tenure_core::{Checksum, Digest, ResultId};
 
-use super::plain;
+use super::{is_smaller_than, pickle_built_in, plain};
 use crate::doubt;
 use crate::handle::{self, Mention, ObjectRef};
 
@@ -31,8 +31,18 @@ impl Pickled {
     /// For a task's result that no rebuild is compared with.
     fn unverified(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if let Some(pickled) = Self::small_and_built_in(value)? {
+            return Ok(pickled);
+        }
         let dump = DUMP.import(value.py(), "tenure._script_globals.arguments", "dump_unverified")?;
         Self::from_parts(dump.call1((value,))?)
+    }
+
+    /// What the Python picklers make of a result such as a pair of numbers, which takes them longer than a whole task.
+    fn small_and_built_in(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
+        const MOST_OBJECTS: usize = 256;
+        let pickle = if is_smaller_than(value, MOST_OBJECTS) { pickle_built_in(value)? } else { None };
+        Ok(pickle.map(|it| Self::bare(it.unbind())))
     }
 
     /// It leaves no buffers out.
@@ -116,6 +126,9 @@ impl Encoded {
                 encoded.comparison = Comparison::Canonical(digest.unbind());
             }
             return Ok(encoded);
+        }
+        if is_output && let Some(pickled) = Pickled::small_and_built_in(value)? {
+            return Ok(Self { comparison: Comparison::Pickle, ..Self::from_pickled(py, pickled)? });
         }
         let dump = if is_output {
             FOR_READERS.import(py, "tenure._script_globals.arguments", "dump_result")?

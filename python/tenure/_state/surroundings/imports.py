@@ -69,6 +69,8 @@ class _UnderWay(threading.local):
         self.lacks_directory = False
         self.outside = Moment()
         """The settings as the outermost repeated import began."""
+        self.last_set: tuple[Moment | None, Moment | None] = None, None
+        """The caller's settings that were last set for an import, and this process's own just afterwards."""
 
 
 _thread = _UnderWay()
@@ -273,6 +275,9 @@ def _with_present_quantlib(start: Moment) -> Moment:
 def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:
     """Most settings belong to the whole process, and must not change under the task's other threads."""
     own, is_alone = moment.now(), threading.active_count() == 1
+    # The hundreds of imports inside a library's usually find everything as the last one left it.
+    if is_alone and _thread.repeats and _thread.last_set[0] is start and _thread.last_set[1] is own:
+        return
     if variables.differences(start.variables):
         if is_alone:
             variables.write(start.variables)
@@ -288,6 +293,7 @@ def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:
     wanted = start.options if is_alone else options.for_this_thread(start.options, own.options)
     if wanted != own.options:
         options.write(options.without_functions(wanted))
+    _thread.last_set = (start, moment.now()) if is_alone else (None, None)
 
 
 @contextlib.contextmanager
