@@ -87,3 +87,12 @@ groups:
         annotations:
           summary: The head at {{ $labels.instance }} cannot write its history.
           runbook: docs/runbook.md#tenurehistorydown
+
+      - alert: TenureCertificateExpiring
+        expr: tenure_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: The certificate of the head at {{ $labels.instance }} expires within a week.
+          runbook: docs/runbook.md#tenurecertificateexpiring

@@ -10,7 +10,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 libfuzzer_sys::fuzz_target!(|text: &[u8]| {
     let mut file = File::from(memfd_create("policy", MemfdFlags::CLOEXEC).unwrap());
     file.write_all(text).unwrap();
-    if let Ok(accounts) = tenure_head::read_policy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()) {
-        assert!(!accounts.0.is_empty() && accounts.0.values().all(|rules| rules.share > 0));
+    if let Ok(access) = tenure_head::read_policy(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref()) {
+        assert!(access.accounts.0.values().all(|rules| rules.share > 0));
     }
 });

@@ -33,6 +33,8 @@ def _keep_descriptors_from_children() -> None:
 
 def _reap_orphans(node: int) -> NoReturn:
     """A container's first process inherits what tasks leave, and the node waits only for its own children."""
+    with contextlib.suppress(OSError):
+        os.close(0)  # It may have the node's key, and tasks can look into this process.
     # The node drains on SIGUSR1, and does not count it as a SIGTERM. It stops at once on SIGINT.
     for_sigterm = iter([signal.SIGUSR1])
     signal.signal(signal.SIGTERM, lambda number, frame: os.kill(node, next(for_sigterm, signal.SIGINT)))

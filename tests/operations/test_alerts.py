@@ -16,6 +16,7 @@ import tenure
 from support import MIB, privileges
 from support.looking import say
 from support.monitoring import Head, Prometheus, leader_first, private_file, start_standbys
+from support.scenes.certified import certified
 from support.scenes.histories import run_job
 from support.tasks import finish, gated, get, make
 from support.trace import eventually
@@ -143,3 +144,13 @@ def test_a_full_store_a_bad_policy_and_a_lost_history_are_reported(cluster, tmp_
     (tmp_path / "away").rename(history)
     pager.wait_for()
     assert pager.ever_fired() == {"StoreFull", "BadPolicy", "HistoryDown"}
+
+
+@pytest.mark.lengthy
+def test_a_certificate_that_is_about_to_expire_is_reported_until_it_is_renewed(tmp_path, script, trace):
+    with certified(tmp_path / "cluster", script, trace) as cluster:
+        cluster.issue("head/h", "--days=6")
+        pager = Pager(tmp_path, [Head(cluster.start_head())])
+        pager.wait_for("CertificateExpiring")
+        cluster.issue("head/h")
+        pager.wait_for()

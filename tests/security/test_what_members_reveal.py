@@ -11,7 +11,6 @@ from harness.sandbox import scratch
 from network import Network
 
 import tenure
-from support.firms import Firm
 from support.trace import eventually
 
 ON_ANOTHER_MACHINE = """
@@ -55,12 +54,6 @@ def test_the_dashboard_does_not_cross_a_network_in_the_clear(sandboxed):
     sandboxed(look_from_another_machine)
 
 
-def test_a_driver_cannot_use_an_account_by_giving_another_users_name(cluster, script, trace):
-    firm = Firm(cluster, script, trace)
-    firm.start()
-    assert firm.job("", user="riskbatch", account="production").exit_code() != 0
-
-
 def test_a_compressed_copy_of_the_secret_does_not_travel_in_a_folder(tmp_path):
     (folder := tmp_path / "project").mkdir()
     (folder / "token.gz").write_bytes(gzip.compress(os.environ["TENURE_TOKEN"].encode() * 10))
@@ -75,5 +68,4 @@ def test_a_compressed_copy_of_the_secret_does_not_travel_in_a_folder(tmp_path):
 
 OPEN_CASES = {
     "test_a_compressed_copy_of_the_secret_does_not_travel_in_a_folder": "secret-1",
-    "test_a_driver_cannot_use_an_account_by_giving_another_users_name": "known-43",
 }

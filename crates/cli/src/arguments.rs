@@ -12,13 +12,15 @@ use tenure_head::{Endpoints, EtcdOptions};
 use tenure_insight::{Grouping, MonitoringOptions, SECONDS_IN_AN_HOUR, parse_date};
 use tenure_link::Heads;
 
+use crate::cert::Cert;
 use crate::overnight::Overnight;
 
 /// Run and inspect a tenure cluster.
 #[derive(Debug, Parser)]
 #[command(name = "tenure", bin_name = "tenure", version)]
 #[command(
-    after_help = "Every process needs the cluster's secret: TENURE_TOKEN, else ~/.config/tenure/token."
+    after_help = "Every process needs the cluster's secret: TENURE_TOKEN, else ~/.config/tenure/token. \
+                  In a cluster with certificates, it needs TENURE_IDENTITY and TENURE_AUTHORITY instead."
 )]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -38,6 +40,9 @@ pub(crate) enum Command {
     Head(Head),
     /// Check a policy file as the head would, and show its accounts
     Policy { file: PathBuf },
+    /// Make and show the certificates of people, nodes and heads
+    #[command(subcommand)]
+    Cert(Cert),
     /// Run one node, which runs tasks and stores their results
     Node(Node),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
@@ -234,7 +239,7 @@ pub(crate) struct Head {
     /// How long to keep a job in the history after it has ended
     #[arg(long, value_name = "DAYS", default_value_t = 30, requires = "history", value_parser = value_parser!(u32).range(1..))]
     pub(crate) history_days: u32,
-    /// A TOML file of accounts with their priorities, shares and caps, which is read again when it changes
+    /// A TOML file of accounts with their priorities, shares and caps, and of admins and revocations, which is read again when it changes
     #[arg(long, value_name = "FILE")]
     pub(crate) policy: Option<PathBuf>,
     #[command(flatten)]

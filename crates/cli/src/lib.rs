@@ -3,6 +3,7 @@
 //! Results go to stdout, and logs and hints to stderr. `TENURE_LOG` sets what is logged.
 
 mod arguments;
+mod cert;
 mod drain;
 mod kill;
 mod local;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use clap::Parser;
 use tenure_core::Platform;
-use tenure_link::{Credentials, Secret, Versions};
+use tenure_link::{Credentials, Versions};
 use tenure_node::QueuedStderr;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -68,10 +69,11 @@ fn dispatch(
     if arguments.new_session {
         rustix::process::setsid()?;
     }
-    let credentials = || Secret::load().map(|secret| Credentials::new(&secret, versions));
+    let credentials = || Credentials::load(versions);
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?, interpreter),
         Command::Policy { file } => policy::check(&file),
+        Command::Cert(command) => cert::run(command),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
         Command::Look(look) => look::run(look, credentials()?, &interpreter),
         Command::Overnight(command) => overnight::run(command, || Ok(credentials()?), &interpreter),

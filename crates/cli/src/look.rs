@@ -126,7 +126,7 @@ fn dashboard(cluster: Cluster, port: Option<u16>, json: bool) -> Result<()> {
         (None, None) if json => return announce(Vec::new()),
         (None, None) => {
             eprintln!(
-                "A head is on another machine, so this command serves the dashboard until you stop it."
+                "A head is on another machine or has a certificate, so this command serves the dashboard until you stop it."
             );
             0
         }

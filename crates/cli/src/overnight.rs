@@ -130,10 +130,8 @@ fn of_submissions(
 fn await_head(cluster: &Cluster) {
     let (deadline, told) = (Instant::now() + HEAD_PATIENCE, Once::new());
     while let Err(Error::Head(error)) = cluster.status()
-        && !matches!(
-            error.cause,
-            DialError::WrongSecret | DialError::OtherVersions { .. } | DialError::Foreign
-        )
+        && !error.cause.is_about_proof()
+        && !matches!(error.cause, DialError::OtherVersions { .. } | DialError::Foreign)
         && Instant::now() < deadline
     {
         told.call_once(|| eprintln!("Waiting up to {} s, since it {error}.", HEAD_PATIENCE.as_secs()));

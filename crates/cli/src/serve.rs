@@ -14,7 +14,7 @@ use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::{History, Monitoring};
-use tenure_link::{BindError, Credentials};
+use tenure_link::{BindError, Credentials, Role};
 use tenure_node::{NodeOptions, RunningNode, StartError, Stopped};
 use tracing::{info, warn};
 
@@ -30,6 +30,8 @@ const FORWARDED_SIGTERM: i32 = SIGUSR1;
 static HAS_HANDLED_SHUTDOWN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
+    credentials.require(Role::Head)?;
+    credentials.hide_key()?;
     let arguments::Head { host, port, dir, policy, history, history_days, etcd, metrics } = arguments;
     let keeping =
         etcd.options().map(Keeping::Etcd).or(dir.clone().map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
@@ -37,7 +39,8 @@ pub(crate) fn head(arguments: arguments::Head, credentials: Credentials, interpr
         history.map(|address| History::open(address, history_days.into(), interpreter, dir)).transpose();
     let history = history.map_err(|error| anyhow!("cannot use --history: {error}"))?;
     let mut signals = prepare(&credentials)?;
-    let monitoring = metrics.options().map(|it| Monitoring::open(&it, credentials.secret())).transpose()?;
+    let monitoring =
+        metrics.options().map(|it| Monitoring::open(&it, credentials.secret().as_ref())).transpose()?;
     let metrics_address = monitoring.as_ref().map(Monitoring::address);
     let options = HeadOptions { host, port, keeping, policy, history, credentials };
     let server = HeadServer::start_monitored(options, monitoring)?;
@@ -65,6 +68,12 @@ pub(crate) fn node(
     interpreter: PathBuf,
     platform: Platform,
 ) -> Result<()> {
+    credentials.require(Role::Node)?;
+    credentials.hide_key()?;
+    credentials.check_closed_to_tasks()?;
+    if credentials.identity().is_some() && rustix::process::geteuid().is_root() {
+        warn!("this node runs as root, so its tasks can take its key; run it as another user");
+    }
     check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
     // The end of a login session sends this along with SIGTERM, so it too starts a drain and is no second signal.
@@ -196,7 +205,7 @@ fn prepare(credentials: &Credentials) -> Result<Signals> {
         warn!("{limit} file descriptors are too few for a large cluster; {REMEDY}");
     }
     ensure!(
-        !credentials.secret().is_weak(),
+        credentials.secret().is_none_or(|it| !it.is_weak()),
         "the cluster's secret is weak: anybody who can reach this port could test guesses offline, and then run \
          any code here; set TENURE_TOKEN to the output of `openssl rand -hex 32`"
     );

@@ -7,6 +7,7 @@
 
 mod etcd;
 mod folder;
+mod guard;
 mod lobby;
 mod office;
 mod policy;
@@ -90,7 +91,8 @@ impl HeadServer {
     /// The same, and it answers probes and Prometheus on that port.
     pub fn start_monitored(options: HeadOptions, monitoring: Option<Monitoring>) -> Result<Self, StartError> {
         let HeadOptions { host, port, keeping, history, policy, credentials } = options;
-        let policies = policy::follow(policy)?;
+        let policies = policy::follow(policy, credentials.identity().is_some())?;
+        let keys = credentials.follow()?;
         let (runtime, callers) = (start_runtime("tenure-head-io")?, start_runtime("tenure-callers")?);
         let listener = {
             let _within = callers.enter();
@@ -99,7 +101,11 @@ impl HeadServer {
         let address = listener.address();
         let cluster = Cluster { heads: address.into(), credentials: credentials.clone() };
         let ledger = Arc::new(Ledger::new(history, cluster.clone())?);
-        let lobby = Arc::new(Lobby::new(callers.handle().clone(), ledger.clone()));
+        let lobby = Arc::new(Lobby::new(callers.handle().clone(), ledger.clone(), policies.clone()));
+        if credentials.identity().is_some() {
+            credentials.set_access(lobby.access());
+            callers.spawn(lobby.clone().enforce_policy(credentials.clone()));
+        }
         let support = Support { fingerprint: credentials.fingerprint(), calls: lobby.calls.clone() };
         let is_etcd_up = match &keeping {
             Keeping::Etcd(options) if monitoring.is_some() => Some(etcd::probe(options)?),
@@ -139,7 +145,7 @@ impl HeadServer {
         let ended = Arc::<OnceLock<()>>::default();
         let end = EndSignal(ended.clone());
         let thread = thread::Builder::new().name("tenure-head".into()).spawn(move || {
-            let (_end, _callers) = (end, callers);
+            let (_end, _callers, _keys) = (end, callers, keys);
             runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -168,7 +174,7 @@ fn vitals(lobby: &Lobby, policies: &Policies, is_etcd_up: Option<&AtomicBool>) -
         leads: lobby.leads(),
         is_etcd_up: is_etcd_up.map(|it| it.load(Ordering::Relaxed)),
         is_policy_ok: !policy.is_file_bad,
-        accounts: policy.in_force.0.keys().map(ToString::to_string).collect(),
+        accounts: policy.in_force.accounts.0.keys().map(ToString::to_string).collect(),
     }
 }
 

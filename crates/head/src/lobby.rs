@@ -2,24 +2,28 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_core::election::STRANDED_AFTER;
-use tenure_core::{ConnectionId, HeadEvent, ToHead, ToLedger};
+use tenure_core::{Access, ConnectionId, FromHead, FromLedger, HeadEvent, JobId, ToHead, ToLedger};
 use tenure_insight::Ledger;
-use tenure_link::{NodeCall, was_closed_by_kernel};
+use tenure_link::{Credentials, NodeCall, was_closed_by_kernel};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
-use tracing::debug;
+use tracing::{debug, info, warn};
 
+use crate::guard::Guard;
+use crate::policy::Policies;
 use crate::shell::Inbound;
 
 /// Well within the time that a caller waits for an answer.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const QUEUE_MESSAGES: usize = 4096;
+/// A driver whose old certificate has been revoked has this long to show a new one.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(5);
 
 type Post = mpsc::Sender<Inbound>;
 
@@ -27,6 +31,8 @@ pub(crate) struct Lobby {
     /// The runtime that does handshakes, and all else that must not delay a heartbeat.
     pub(crate) callers: Handle,
     pub(crate) ledger: Arc<Ledger>,
+    pub(crate) guard: Guard,
+    policies: Policies,
     /// The way to the latest term's loop. It is closed if that term is over.
     post: watch::Sender<Option<Post>>,
     /// How many have waited too long for it to be chance.
@@ -39,9 +45,43 @@ pub(crate) struct Lobby {
 }
 
 impl Lobby {
-    pub(crate) fn new(callers: Handle, ledger: Arc<Ledger>) -> Self {
-        let (post, stranded, calls, connections_made, members) = Default::default();
-        Self { callers, ledger, post, stranded, calls, connections_made, members }
+    pub(crate) fn new(callers: Handle, ledger: Arc<Ledger>, policies: Policies) -> Self {
+        let (guard, post, stranded, calls, connections_made, members) = Default::default();
+        Self { callers, ledger, guard, policies, post, stranded, calls, connections_made, members }
+    }
+
+    pub(crate) fn access(&self) -> Arc<Access> {
+        self.policies.borrow().in_force.clone()
+    }
+
+    /// For a cluster with certificates: shuts out whom the policy revokes, and kills the jobs that it does not allow.
+    pub(crate) async fn enforce_policy(self: Arc<Self>, credentials: Credentials) {
+        let mut policies = self.policies.clone();
+        loop {
+            tokio::select! {
+                Ok(()) = policies.changed() => {
+                    // The jobs go first, so that their drivers hear why before they are cut off.
+                    let (access, lobby) = (self.access(), self.clone());
+                    self.kill_barred(&access, false).await;
+                    credentials.set_access(access.clone());
+                    tokio::spawn(async move {
+                        sleep(RENEWAL_PATIENCE).await;
+                        let latest = lobby.access();
+                        lobby.kill_barred(&latest, latest.revoked.is_subset(&access.revoked)).await;
+                    });
+                }
+                () = self.guard.new_account.notified() => self.kill_barred(&self.access(), false).await,
+            }
+        }
+    }
+
+    async fn kill_barred(&self, access: &Access, has_had_time: bool) {
+        let Some(post) = self.post.borrow().clone().filter(|post| !post.is_closed()) else { return };
+        for (driver, by) in self.guard.barred(access, has_had_time) {
+            info!(job = %driver.node, "a job is killed by {by}");
+            self.ledger.kill(JobId::of_driver(driver.node), by);
+            drop(post.send(Inbound::Event(HeadEvent::Gone(driver))).await);
+        }
     }
 
     /// Lets every call through, for as long as `post` is open.
@@ -76,7 +116,7 @@ impl Lobby {
         };
         let Ok(post) = post else { return call.decline().await };
         let connection = ConnectionId(self.connections_made.fetch_add(1, Ordering::Relaxed));
-        converse(call, connection, post, &self.ledger).await;
+        converse(call, connection, post, &self).await;
     }
 
     async fn wait_to_lead(&self) -> Post {
@@ -109,7 +149,7 @@ impl Drop for Counted<'_> {
 }
 
 /// It ends with the term at the latest, since that drops the queue's sender.
-async fn converse(call: NodeCall, connection: ConnectionId, post: Post, ledger: &Arc<Ledger>) {
+async fn converse(call: NodeCall, connection: ConnectionId, post: Post, lobby: &Lobby) {
     let tell = async |inbound| drop(post.send(inbound).await);
     let (sender, outgoing) = mpsc::channel(QUEUE_MESSAGES);
     let caller = sender.downgrade();
@@ -119,19 +159,45 @@ async fn converse(call: NodeCall, connection: ConnectionId, post: Post, ledger: 
     if turn.await.is_err() {
         return call.decline().await;
     }
+    let reply = |word| _ = caller.upgrade().map(|it| it.try_send(FromHead::Ledger(word)).is_ok());
+    let (identity, has_joined) = (call.identity(), AtomicBool::new(false));
+    let vet = |message| {
+        let Some(identity) = &identity else { return Some(message) };
+        let access = lobby.access();
+        let vetted = lobby.guard.vet(identity, message, &access).unwrap_or_else(|why| {
+            warn!(caller = %identity.principal, "refused: {why}");
+            reply(FromLedger::Denied(why));
+            None
+        });
+        if matches!(vetted, Some(ToHead::Hello(_))) && !has_joined.swap(true, Ordering::Relaxed) {
+            reply(FromLedger::Access(access));
+        }
+        vetted
+    };
+    let mut policies = lobby.policies.clone();
+    let announcing = async {
+        while identity.is_some() && policies.changed().await.is_ok() {
+            // It waits for room, since a member that missed this would go on hearing those who are revoked.
+            if let Some(member) = caller.upgrade().filter(|_| has_joined.load(Ordering::Relaxed)) {
+                drop(member.send(FromHead::Ledger(FromLedger::Access(lobby.access()))).await);
+            }
+        }
+        std::future::pending().await
+    };
     let deliver = |message| {
-        let event = match message {
-            ToHead::Ledger(message) => {
+        let event = match vet(message) {
+            None => None,
+            Some(ToHead::Ledger(message)) => {
                 // The verdict is what ends the job on the nodes, so a kill works even if the driver is paused.
                 let verdict = if let ToLedger::Kill { driver, .. } = message {
                     Some(HeadEvent::Gone(driver))
                 } else {
                     None
                 };
-                ledger.on_message(message, &caller);
+                lobby.ledger.on_message(message, &caller);
                 verdict
             }
-            message => Some(HeadEvent::Received(connection, message)),
+            Some(message) => Some(HeadEvent::Received(connection, message)),
         };
         async move {
             if let Some(event) = event {
@@ -139,7 +205,11 @@ async fn converse(call: NodeCall, connection: ConnectionId, post: Post, ledger: 
             }
         }
     };
-    let outcome = call.converse(outgoing, deliver).await;
+    let outcome = tokio::select! {
+     biased;
+     outcome = call.converse(outgoing, deliver) => outcome,
+     never = announcing => never,
+    };
     debug!(?connection, ?outcome, "a connection ended");
     let ending = match outcome {
         Err(error) if was_closed_by_kernel(&error) => HeadEvent::ClosedByKernel(connection),
@@ -150,7 +220,7 @@ async fn converse(call: NodeCall, connection: ConnectionId, post: Post, ledger: 
 
 #[cfg(test)]
 mod tests {
-    use tenure_link::{Credentials, Listener, PythonVersion, Secret, roster, serve_as_head};
+    use tenure_link::{Listener, PythonVersion, Secret, roster, serve_as_head};
 
     use super::*;
 
@@ -158,7 +228,7 @@ mod tests {
     async fn a_call_is_not_taken_by_a_head_whose_loop_is_stuck() {
         let credentials = Credentials::new(&Secret::new("secret"), PythonVersion { major: 3, minor: 11 });
         let (lobby, listener) = (
-            Arc::new(Lobby::new(Handle::current(), Arc::default())),
+            Arc::new(Lobby::new(Handle::current(), Arc::default(), watch::channel(Default::default()).1)),
             Listener::bind([127, 0, 0, 1].into(), 0).unwrap(),
         );
         let (post, mut inbox) = mpsc::channel(8);

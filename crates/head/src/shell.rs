@@ -99,7 +99,7 @@ impl Shell {
         loop {
             let latest = policies.borrow().in_force.clone();
             if !Arc::ptr_eq(&in_force, &latest) {
-                self.core.set_accounts(latest.clone());
+                self.core.set_accounts(Arc::new(latest.accounts.clone()));
                 in_force = latest;
             }
             for inbound in arrived.drain(..) {
@@ -178,6 +178,7 @@ impl Shell {
                 self.term.append(&members.iter().cloned().map(RosterRecord::Line).collect::<Vec<_>>())?;
                 members.iter().for_each(log);
                 members.iter().for_each(|member| lobby.ledger.on_member(member));
+                members.iter().for_each(|member| lobby.guard.on_member(member));
             }
             HeadEffect::SaveNames(records) => self.term.append(&records)?,
             HeadEffect::Replace(records) => self.term.replace(&records)?,

@@ -62,8 +62,9 @@ impl Dashboard {
         format!("http://{address}/{}/", credentials.viewing_key().reveal())
     }
 
-    /// The heads' own dashboards, if all of them are on this machine.
+    /// The heads' own dashboards, if all of them are on this machine. Their keys come from the secret, so it needs one.
     pub fn urls_of_heads(Cluster { heads, credentials }: &Cluster) -> Option<Vec<String>> {
+        credentials.secret()?;
         let is_here =
             |head: &str| head.to_socket_addrs().is_ok_and(|mut all| all.all(|it| is_this_machine(it.ip())));
         heads.iter().map(|head| is_here(head).then(|| Self::url(head, credentials))).collect()
@@ -92,6 +93,7 @@ impl Dashboard {
     pub fn serve_at(self, port: u16, listening: impl FnOnce(SocketAddr)) -> io::Result<Infallible> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
         listener.set_nonblocking(true)?;
+        let _keys = self.cluster.credentials.follow()?;
         listening(listener.local_addr()?);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener)?;

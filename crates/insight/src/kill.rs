@@ -13,6 +13,8 @@ use crate::{Error, Survey};
 
 /// Fewer digits of an id could be a slip, and still match somebody's job.
 const FEWEST_DIGITS: usize = 4;
+/// An agent's error starts so if the caller's certificate does not allow the request.
+const DENIED: &str = "not allowed: ";
 const NODES_ASKED: usize = 3;
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
@@ -167,7 +169,10 @@ impl Survey {
         let request = json!(["kill", {"id": id, "run": run, "by": by}]);
         let answers = self.call_agents(Some(supervisors.clone()), &request, STORAGE_PATIENCE).into_values();
         let answer = answers.reduce(Result::or).unwrap_or_else(|| Err("its nodes have not answered".into()));
-        answer.map_err(|why| Error::KillNotRecorded(id.clone(), why))
+        answer.map_err(|why| match why.strip_prefix(DENIED) {
+            Some(why) => Error::Denied(why.to_owned()),
+            None => Error::KillNotRecorded(id.clone(), why),
+        })
     }
 
     fn call_agents<T: DeserializeOwned>(

@@ -46,4 +46,4 @@ pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
 pub use tasks::{ALL_TASK_LISTS, Previewer, Stack, Tasks, describe_arguments, previewer_in};
 pub use timeline::Timeline;
-pub use words::{Amount, parse_date};
+pub use words::{Amount, date as format_date, parse_date};

@@ -97,6 +97,11 @@ impl Metrics {
         }
     }
 
+    pub fn add_certificate(&mut self, own: &tenure_link::Identity) {
+        let expiry = [(Labels::new(), own.expires as f64)];
+        self.add("certificate_expiry_timestamp_seconds", "When this head's certificate expires.", expiry);
+    }
+
     pub fn add_accounts(&mut self, counters: &Counters) {
         let accounts = Vec::from_iter(counters.iter().map(|(name, it)| (vec![("account", name.into())], it)));
         self.add_each(&OF_EACH_ACCOUNT, &accounts);

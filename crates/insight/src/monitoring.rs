@@ -72,7 +72,7 @@ struct Pages {
 }
 
 impl Monitoring {
-    pub fn open(options: &MonitoringOptions, secret: &Secret) -> Result<Self, MonitoringError> {
+    pub fn open(options: &MonitoringOptions, secret: Option<&Secret>) -> Result<Self, MonitoringError> {
         let token = read_token(&options.token, secret)?;
         let tls = options.identity.as_deref().map(read_identity).transpose()?;
         let listen = || {
@@ -139,18 +139,19 @@ impl Pages {
         // And a head that does not answer its own call leads nobody.
         vitals.leads = vitals.leads && self.cluster.survey().and_then(|it| metrics.add_cluster(&it)).is_ok();
         metrics.add_head(&vitals, self.ledger.is_history_ok());
+        self.cluster.credentials.identity().inspect(|it| metrics.add_certificate(it));
         metrics.add_accounts(&self.ledger.counters(&vitals.accounts));
         metrics
     }
 }
 
-fn read_token(path: &Path, secret: &Secret) -> Result<Secret, MonitoringError> {
+fn read_token(path: &Path, secret: Option<&Secret>) -> Result<Secret, MonitoringError> {
     const REMEDY: &str = "write the output of `openssl rand -hex 32` to it";
     let failure = |why| MonitoringError::Token { path: path.to_owned(), why };
     match Secret::read(path) {
         Err(error) => Err(failure(error.to_string())),
         Ok(token) if token.is_weak() => Err(failure(format!("it is easy to guess; {REMEDY}"))),
-        Ok(token) if token.is(secret.reveal()) => {
+        Ok(token) if secret.into_iter().flat_map(Secret::lines).any(|it| token.is(it.reveal())) => {
             Err(failure(format!("it has the cluster's secret, which must not cross the network; {REMEDY}")))
         }
         Ok(token) => Ok(token),

@@ -60,6 +60,8 @@ pub enum Error {
         "job {0} has been told to stop, but that is not on record, so it may start again: {1}; repeat this command"
     )]
     KillNotRecorded(String, String),
+    #[error("{0}")]
+    Denied(String),
     #[error("{1} does not answer, and may have another job that is called {0:?}; give the job's id")]
     UncertainName(String, String),
     #[error("no running task has the name or handle {0:?}; `tenure tasks` lists them{1}")]

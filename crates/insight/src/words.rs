@@ -96,7 +96,7 @@ pub(crate) fn now() -> f64 {
 }
 
 /// A time in seconds since 1970, as in `2027-01-08T23:00:05Z`.
-pub(crate) fn date(seconds: f64) -> String {
+pub fn date(seconds: f64) -> String {
     const END_OF_9999: u64 = 253_402_300_799;
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs((seconds as u64).min(END_OF_9999)))
         .to_string()

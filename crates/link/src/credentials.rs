@@ -1,32 +1,24 @@
-//! What a process shows as a connection opens: that it knows the secret, and which versions it runs.
-//!
-//! Every member derives the same Ed25519 key from the secret, and shows it as a raw public key
-//! (RFC 7250). Each end accepts that key and no other, so there is no authority, name or expiry.
+//! What a process shows as a connection opens: its keys, which may change as it runs, and which versions it has.
 
-use std::fmt;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{fmt, io, thread};
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::ring::{self as ring, cipher_suite, kx_group, sign};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::CertifiedKey;
-use rustls::version::TLS13;
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
-};
+use ring::rand::{self, SystemRandom};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tenure_core::Access;
+use tracing::{error, info};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Secret;
+use crate::identity::{Keys, Material, Source, unusable};
+use crate::{CredentialsError, Identity, Role, Secret, WorkerPass};
 
-/// What precedes an Ed25519 seed in its PKCS #8 document (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// A change counts once two readings in a row agree, since a file may be half written.
+const READ_EVERY: Duration = Duration::from_millis(500);
 
 /// Raised by hand at a release in which anything that crosses the network has changed its encoding or its meaning.
 /// Between releases, the handshake tells builds apart by a checksum of the pinned encoding.
@@ -76,89 +68,181 @@ impl fmt::Display for Versions {
     }
 }
 
+/// Its clones share their keys, and what they have heard of the policy.
 #[derive(Clone)]
 pub struct Credentials {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
     pub(crate) versions: Arc<Versions>,
-    viewing_key: ViewingKey,
-    secret: Secret,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    source: Source,
+    keys: Mutex<Arc<Keys>>,
+    /// `None` until a head has sent it, and with a secret.
+    access: Mutex<Option<Arc<Access>>>,
+    changes: AtomicU64,
+    /// With certificates there is no secret to derive a viewing key from, so each process has its own.
+    own_viewing_key: [u8; 32],
+}
+
+/// The keys are read again for as long as this lives.
+pub struct Follower {
+    _stop: mpsc::Sender<()>,
 }
 
 /// Lets a browser look at the cluster, and nothing more. The secret cannot be worked out from it.
 #[derive(Clone)]
-pub struct ViewingKey(Arc<str>);
+pub struct ViewingKey(Vec<String>);
 
 impl ViewingKey {
-    fn new(secret: &Secret) -> Self {
-        let digits = secret.derive("viewing key").map(|byte| format!("{byte:02x}"));
-        Self(digits[..16].concat().into())
-    }
-
     pub fn reveal(&self) -> &str {
-        &self.0
+        &self.0[0]
     }
 
     /// How long it takes says nothing of how near a guess was.
     pub fn is(&self, guess: &str) -> bool {
-        self.0.as_bytes().ct_eq(guess.as_bytes()).into()
+        self.0.iter().any(|key| key.as_bytes().ct_eq(guess.as_bytes()).into())
     }
 }
 
 impl Credentials {
     pub fn new(secret: &Secret, versions: impl Into<Versions>) -> Self {
-        #[expect(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone"
-        )]
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-            // A fleet shakes hands hundreds of thousands of times, and P-384 costs many times as much.
-            kx_groups: vec![kx_group::X25519],
-            ..ring::default_provider()
-        });
-        let key = cluster_key(secret);
-        let verifier = Arc::new(SameKey {
-            public: key.cert[0].clone(),
-            algorithms: provider.signature_verification_algorithms,
-        });
+        let keys = Keys::new(Material::Secret(secret.clone())).expect("any secret gives keys");
+        Self::assemble(Source::Secret(secret.clone()), keys, versions.into())
+    }
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])
-            .expect("the suite is one of TLS 1.3")
-            .dangerous()
-            .with_custom_certificate_verifier(verifier.clone())
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.resumption = Resumption::disabled();
-
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&TLS13])
-            .expect("the suite is one of TLS 1.3")
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.send_tls13_tickets = 0;
-
-        Self {
-            client: client.into(),
-            server: server.into(),
-            versions: Arc::new(versions.into()),
-            viewing_key: ViewingKey::new(secret),
-            secret: secret.clone(),
+    /// The certificates that the environment names, or else the secret.
+    pub fn load(versions: Versions) -> Result<Self, CredentialsError> {
+        match Source::from_environment()? {
+            Source::Secret(secret) => Ok(Self::new(&secret, versions)),
+            source => Self::from_source(source, versions),
         }
     }
 
-    pub fn secret(&self) -> &Secret {
-        &self.secret
+    pub(crate) fn from_source(source: Source, versions: Versions) -> Result<Self, CredentialsError> {
+        let keys = Keys::new(source.read()?).map_err(|why| unusable(&source, why))?;
+        Ok(Self::assemble(source, keys, versions))
+    }
+
+    fn assemble(source: Source, keys: Keys, versions: Versions) -> Self {
+        let random = rand::generate(&SystemRandom::new()).expect("TLS needs the system's randomness too");
+        let (keys, (access, changes)) = (Mutex::new(keys.into()), Default::default());
+        let shared = Shared { source, keys, access, changes, own_viewing_key: random.expose() };
+        Self { versions: versions.into(), shared: shared.into() }
+    }
+
+    /// `None` with certificates.
+    pub fn secret(&self) -> Option<Secret> {
+        if let Material::Secret(secret) = &self.keys().material { Some(secret.clone()) } else { None }
+    }
+
+    /// `None` with a secret.
+    pub fn identity(&self) -> Option<Arc<Identity>> {
+        self.keys().identity.clone()
+    }
+
+    /// The head would refuse a wrong role too, but later and less plainly.
+    pub fn require(&self, needed: Role) -> Result<(), CredentialsError> {
+        match self.identity().map(|it| it.principal.clone()) {
+            Some(has) if has.role != needed => Err(CredentialsError::WrongRole { needed, has }),
+            _ => Ok(()),
+        }
+    }
+
+    /// With certificates, keeps other processes of this user out of this one's memory and descriptors.
+    pub fn hide_key(&self) -> io::Result<()> {
+        self.identity().map_or(Ok(()), |_| Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?))
+    }
+
+    /// Fails if a process of this user could open the file that has this one's key.
+    pub fn check_closed_to_tasks(&self) -> Result<(), CredentialsError> {
+        self.shared.source.open_path().map_or(Ok(()), |path| Err(CredentialsError::OpenToTasks(path)))
+    }
+
+    /// For a node that has no [`Voucher`](crate::Voucher). If it has no secret either, it runs no tasks.
+    pub fn pass(&self) -> WorkerPass {
+        let secret = self.secret().unwrap_or_else(|| Secret::new(""));
+        WorkerPass::Secret(secret.reveal().to_owned(), secret.file().map(Into::into))
     }
 
     /// It is equal for two processes only if they could talk to each other. The secret cannot be worked out from it.
     pub fn fingerprint(&self) -> u64 {
-        let key = self.secret.derive(&format!("fingerprint of {}", self.versions));
-        u64::from_le_bytes(*key.first_chunk().expect("a key is longer"))
+        let purpose = format!("fingerprint of {}", self.versions);
+        match self.secret().and_then(|it| it.lines().next()) {
+            Some(secret) => {
+                u64::from_le_bytes(*secret.derive(&purpose).first_chunk().expect("a key is longer"))
+            }
+            None => {
+                xxh3_64(format!("{purpose} in {:?}", self.identity().map(|it| it.cluster.clone())).as_bytes())
+            }
+        }
     }
 
-    pub fn viewing_key(&self) -> &ViewingKey {
-        &self.viewing_key
+    pub fn viewing_key(&self) -> ViewingKey {
+        let keys = match self.secret() {
+            Some(secret) => secret.lines().map(|line| line.derive("viewing key")).collect(),
+            None => vec![self.shared.own_viewing_key],
+        };
+        ViewingKey(keys.into_iter().map(|key| key.map(|byte| format!("{byte:02x}"))[..16].concat()).collect())
+    }
+
+    /// From now on, nothing is heard from those whom it revokes.
+    pub fn set_access(&self, access: Arc<Access>) {
+        *lock(&self.shared.access) = Some(access);
+        self.shared.changes.fetch_add(1, Ordering::Release);
+    }
+
+    /// Follows the keys' files on a thread of its own, since a shared folder may hang. Bad ones leave the last good keys in use.
+    pub fn follow(&self) -> io::Result<Follower> {
+        let ((_stop, stopped), us) = (mpsc::channel(), self.clone());
+        if self.shared.source.can_change() {
+            thread::Builder::new().name("tenure-keys".into()).spawn(move || {
+                let (mut previous, mut reported) = (None, None);
+                while stopped.recv_timeout(READ_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    let reading = us.shared.source.read().map_err(|why| why.to_string());
+                    if previous.replace(reading.clone()).as_ref() == Some(&reading) {
+                        let failure = reading.and_then(|material| us.adopt(material)).err();
+                        if let Some(why) = failure.as_ref().filter(|_| failure != reported) {
+                            error!("{why}; the last good keys stay in use");
+                        }
+                        reported = failure;
+                    }
+                }
+            })?;
+        }
+        Ok(Follower { _stop })
+    }
+
+    fn adopt(&self, material: Material) -> Result<(), String> {
+        let (old, source) = (self.keys(), &self.shared.source);
+        if material == old.material {
+            return Ok(());
+        }
+        let new = Keys::new(material).map_err(|why| unusable(source, why).to_string())?;
+        if let Some((old, new)) = old.identity.as_ref().zip(new.identity.as_ref())
+            && (&old.cluster, &old.principal) != (&new.cluster, &new.principal)
+        {
+            let why =
+                format!("this process runs as {} of {}, and must be restarted", old.principal, old.cluster);
+            return Err(unusable(source, why).to_string());
+        }
+        *lock(&self.shared.keys) = new.into();
+        self.shared.changes.fetch_add(1, Ordering::Release);
+        info!("new keys are in use");
+        Ok(())
+    }
+
+    pub(crate) fn keys(&self) -> Arc<Keys> {
+        lock(&self.shared.keys).clone()
+    }
+
+    pub(crate) fn access(&self) -> Option<Arc<Access>> {
+        lock(&self.shared.access).clone()
+    }
+
+    /// How often its keys or its access have changed.
+    pub(crate) fn changes(&self) -> u64 {
+        self.shared.changes.load(Ordering::Acquire)
     }
 }
 
@@ -168,116 +252,6 @@ impl fmt::Debug for Credentials {
     }
 }
 
-fn cluster_key(secret: &Secret) -> Arc<CertifiedKey> {
-    let document = [PKCS8_PREFIX, &secret.derive("link key")].concat();
-    let key = sign::any_eddsa_type(&document.into()).expect("any 32 bytes are an Ed25519 seed");
-    let public = key.public_key().expect("an Ed25519 key knows its public half").to_vec();
-    Arc::new(CertifiedKey::new(vec![public.into()], key))
-}
-
-/// Accepts a peer that signs the handshake with the cluster's key.
-#[derive(Debug)]
-struct SameKey {
-    public: CertificateDer<'static>,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-type Signed = Result<HandshakeSignatureValid, Error>;
-
-impl SameKey {
-    fn check_key(&self, shown: &CertificateDer) -> Result<(), Error> {
-        if *shown == self.public { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
-    }
-
-    fn check_signature(&self, message: &[u8], signature: &DigitallySignedStruct) -> Signed {
-        let key = SubjectPublicKeyInfoDer::from(self.public.as_ref());
-        verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
-    }
-}
-
-/// The methods that rustls's two verifier traits have in common.
-macro_rules! signature_checks {
-    () => {
-        fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Signed {
-            Err(PeerIncompatible::Tls12NotOffered.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            text: &[u8],
-            _: &CertificateDer,
-            by: &DigitallySignedStruct,
-        ) -> Signed {
-            self.check_signature(text, by)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
-    };
-}
-
-impl ServerCertVerifier for SameKey {
-    signature_checks!();
-
-    fn verify_server_cert(
-        &self,
-        shown: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        self.check_key(shown).map(|()| ServerCertVerified::assertion())
-    }
-}
-
-impl ClientCertVerifier for SameKey {
-    signature_checks!();
-
-    fn verify_client_cert(
-        &self,
-        shown: &CertificateDer,
-        _: &[CertificateDer],
-        _: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        self.check_key(shown).map(|()| ClientCertVerified::assertion())
-    }
-
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::Ipv4Addr;
-
-    use tokio_rustls::{TlsAcceptor, TlsConnector};
-
-    use super::*;
-
-    /// Whether a member lets in a caller that trusts it, shows one key, and signs with another.
-    async fn admits(shown: &str, signed_with: &str) -> bool {
-        let member = Credentials::new(&Secret::new("right"), PythonVersion { major: 3, minor: 11 });
-        let [shown, signer] = [shown, signed_with].map(|token| cluster_key(&Secret::new(token)));
-        let key = CertifiedKey::new(shown.cert.clone(), signer.key.clone());
-        let mut caller = ClientConfig::clone(&member.client);
-        caller.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.into()));
-
-        let (near, far) = tokio::io::duplex(1 << 16);
-        let calling = TlsConnector::from(Arc::new(caller)).connect(Ipv4Addr::LOCALHOST.into(), near);
-        tokio::join!(calling, TlsAcceptor::from(member.server).accept(far)).1.is_ok()
-    }
-
-    #[tokio::test]
-    async fn a_caller_must_both_show_the_key_and_sign_with_it() {
-        assert!(admits("right", "right").await);
-        assert!(!admits("wrong", "wrong").await);
-        assert!(!admits("right", "wrong").await);
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics with the lock")
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use rustls::{AlertDescription, PeerIncompatible};
 use socket2::SockRef;
 use tenure_core::{Peer, TermId};
 use tenure_store::ForkGuard;
@@ -17,9 +18,10 @@ use tokio_rustls::TlsConnector;
 
 use crate::address::is_this_machine;
 use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
+use crate::identity::{Unproven, unix_now};
 use crate::transport::{self, Transport};
 use crate::wire::Wire;
-use crate::{Credentials, Versions};
+use crate::{Credentials, Role, Versions};
 
 /// Long enough for the kernel to repeat a lost SYN once. A new dial then beats its back-off.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -50,6 +52,18 @@ pub enum DialError {
          or the same ~/.config/tenure/token"
     )]
     WrongSecret,
+    #[error("its certificate {0}; check TENURE_IDENTITY there, and TENURE_AUTHORITY here")]
+    Unproven(String),
+    #[error("it refuses this process's certificate; check TENURE_AUTHORITY there, and both machines' clocks")]
+    Distrusted,
+    #[error("this process's certificate has expired; put a new one in TENURE_IDENTITY")]
+    Expired,
+    #[error(
+        "one end has certificates and the other a secret; set TENURE_IDENTITY and TENURE_AUTHORITY on both, or on neither"
+    )]
+    OtherProof,
+    #[error("it refuses: {0}")]
+    Denied(String),
     #[error("it runs {theirs}, and this is {ours}; install the same versions on every machine")]
     OtherVersions { theirs: Versions, ours: Versions },
     #[error(transparent)]
@@ -61,13 +75,24 @@ pub enum DialError {
 impl DialError {
     /// Whether something answered, and is not what was dialled.
     pub(crate) fn is_mismatch(&self) -> bool {
-        matches!(self, Self::Foreign | Self::WrongSecret | Self::OtherVersions { .. } | Self::Rebuffed(_))
-            && !self.is_standby()
+        self.is_about_proof()
+            || (matches!(self, Self::Foreign | Self::OtherVersions { .. } | Self::Rebuffed(_))
+                && !self.is_standby())
+    }
+
+    /// Whether one end would not let the other in, which waiting does not mend.
+    pub fn is_about_proof(&self) -> bool {
+        self.is_about_certificate() || matches!(self, Self::WrongSecret | Self::OtherProof)
+    }
+
+    /// What was dialled may well be there, with a certificate that is about to be renewed.
+    fn is_about_certificate(&self) -> bool {
+        matches!(self, Self::Unproven(_) | Self::Distrusted | Self::Expired | Self::Rebuffed(Rebuff::Revoked))
     }
 
     /// Whether what was dialled is plainly not there.
     pub(crate) fn shows_absence(&self) -> bool {
-        matches!(self, Self::Refused) || self.is_mismatch()
+        matches!(self, Self::Refused) || (self.is_mismatch() && !self.is_about_certificate())
     }
 
     pub(crate) fn is_standby(&self) -> bool {
@@ -77,8 +102,16 @@ impl DialError {
 
 impl From<io::Error> for DialError {
     fn from(error: io::Error) -> Self {
+        if let Some(why) = Unproven::of(&error) {
+            return Self::Unproven(why.to_string());
+        }
         match error.get_ref().and_then(|inner| inner.downcast_ref()) {
             Some(rustls::Error::InvalidCertificate(_)) => Self::WrongSecret,
+            Some(rustls::Error::AlertReceived(AlertDescription::CertificateUnknown)) => Self::Distrusted,
+            Some(
+                rustls::Error::AlertReceived(AlertDescription::HandshakeFailure)
+                | rustls::Error::PeerIncompatible(PeerIncompatible::IncorrectCertificateTypeExtension),
+            ) => Self::OtherProof,
             Some(rustls::Error::InvalidMessage(_)) => Self::Foreign,
             _ => Self::Broke(error),
         }
@@ -118,13 +151,23 @@ pub(crate) async fn connect(address: SocketAddr) -> Result<TcpStream, DialError>
 /// Proves both ends, and has the call accepted.
 pub(crate) async fn greet(over: Transport, purpose: Purpose, us: &Credentials) -> Result<Wire, DialError> {
     let greeting = async {
-        // The key is the identity. An address stands in for the name, and is not sent.
-        let connector = TlsConnector::from(us.client.clone());
+        let keys = us.keys();
+        if keys.identity.as_ref().is_some_and(|own| own.expires < unix_now()) {
+            return Err(DialError::Expired);
+        }
+        // No host name is checked. An address stands in for it, and is not sent.
+        let connector = TlsConnector::from(keys.client.clone());
         let mut wire = Wire::new(Box::pin(connector.connect(Ipv4Addr::UNSPECIFIED.into(), over)).await?);
         wire.queue(&(&us.versions, purpose));
         let body = wire.expect_frame().await?;
         match greeting::decode::<Answer>(&body, &us.versions).map_err(io::Error::from)? {
-            Greeting::Understood(answer) => Ok(answer.map(|()| wire)?),
+            Greeting::Understood(answer) => {
+                wire.hold_to_proof(us, keys)?;
+                let is_head = wire.peer().is_none_or(|peer| peer.principal.role == Role::Head);
+                let answer =
+                    if purpose == Purpose::Head && !is_head { Err(Rebuff::NotAHead) } else { answer };
+                Ok(answer.map(|()| wire)?)
+            }
             Greeting::OtherVersions(theirs) => {
                 Err(DialError::OtherVersions { theirs, ours: Versions::clone(&us.versions) })
             }

@@ -54,6 +54,10 @@ pub enum Rebuff {
     LargePacketsLost,
     #[error("it is in touch with another head")]
     HasAnotherHead,
+    #[error("the cluster's policy has revoked this process's certificate; ask the operator")]
+    Revoked,
+    #[error("this process's certificate does not allow that")]
+    NotAllowed,
 }
 
 pub type Answer = Result<(), Rebuff>;

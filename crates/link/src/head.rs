@@ -3,15 +3,15 @@
 //! Nothing is numbered or resent here: when a connection breaks, the two cores start again at `Hello`.
 
 use std::future::pending;
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
+use std::{fmt, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tenure_core::{Event, FromHead, ToHead};
+use tenure_core::{Event, FromHead, FromLedger, ToHead};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -30,7 +30,7 @@ use crate::present_head::PresentHead;
 use crate::search::{Search, is_silence};
 use crate::throttle::Throttle;
 use crate::wire::{Gauge, Turn, Wire, was_closed_by_kernel};
-use crate::{Credentials, Heads, Listener, callback, frame, tunnel};
+use crate::{Credentials, Heads, Identity, Listener, callback, frame, tunnel};
 
 /// The largest frame is a whole roster.
 pub(crate) const GAUGE: Gauge = Gauge { frame_limit_bytes: 64 << 20, buffer_bytes: 4096 };
@@ -42,10 +42,18 @@ const PAUSE_BEFORE_REDIAL: Duration = Duration::from_millis(10);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot connect to the head at {heads}: {cause}")]
 pub struct HeadError {
     pub heads: Heads,
     pub cause: DialError,
+}
+
+impl fmt::Display for HeadError {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.cause {
+            DialError::Denied(why) => f.write_str(why),
+            cause => write!(f, "cannot connect to the head at {}: {cause}", self.heads),
+        }
+    }
 }
 
 /// The node that calls the head.
@@ -122,6 +130,11 @@ async fn talk_to_head(
         has_spoken.store(true, Ordering::Relaxed);
         on_word();
         caller.present.hear(&word);
+        match &word {
+            FromHead::Ledger(FromLedger::Access(access)) => caller.credentials.set_access(access.clone()),
+            FromHead::Ledger(FromLedger::Denied(why)) => warn!("the head refuses: {why}"),
+            _ => {}
+        }
         caller.post.event(Event::FromHead(word))
     };
     let forwarding = async {
@@ -229,6 +242,11 @@ pub struct NodeCall {
 }
 
 impl NodeCall {
+    /// `None` with a secret.
+    pub fn identity(&self) -> Option<Arc<Identity>> {
+        self.call.identity().cloned()
+    }
+
     /// Returns when the caller has given up, or has found the leader elsewhere.
     pub async fn abandoned(&mut self) {
         self.call.abandoned().await;

@@ -14,7 +14,7 @@ use crate::greeting::Purpose;
 use crate::inbox::{Inbound, Post};
 use crate::transport::Transport;
 use crate::wire::{Gauge, Wire};
-use crate::{Credentials, Heads, frame, search, tunnel};
+use crate::{Credentials, Heads, Role, frame, search, tunnel};
 
 const ASKING: Gauge = Gauge { frame_limit_bytes: 256 << 20, buffer_bytes: 64 << 10 };
 const ANSWERING: Gauge = Gauge { frame_limit_bytes: 64 << 10, ..ASKING };
@@ -23,21 +23,43 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The way back to one inquirer.
 #[derive(Debug)]
-pub struct Inquirer(oneshot::Sender<Report>);
+pub struct Inquirer {
+    report: oneshot::Sender<Report>,
+    rank: String,
+}
 
 impl Inquirer {
+    /// One word: `user/NAME`, `admin/NAME` or `task/NODE`, or `member` for one that may speak for anybody.
+    pub fn rank(&self) -> &str {
+        &self.rank
+    }
+
     pub fn tell(self, report: Report) {
         // It may have given up.
-        let _ = self.0.send(report);
+        let _ = self.report.send(report);
     }
 }
 
-pub(crate) async fn serve(wire: Wire, post: Post) -> io::Result<()> {
+pub(crate) async fn serve(wire: Wire, post: Post, us: &Credentials) -> io::Result<()> {
     let mut wire = wire.settle(ANSWERING)?;
     loop {
         let (inquiry, _) = frame::decode(&timeout(IDLE_TIMEOUT, wire.expect_frame()).await??)?;
+        let caller = wire.peer().filter(|it| matches!(it.principal.role, Role::User | Role::Task));
+        if let (Some(caller), Inquiry::PassOn(report)) = (caller.map(|it| &it.principal), &inquiry)
+            && (caller.role, Some(&caller.name))
+                != (Role::User, report.description.as_ref().map(|it| &it.user))
+        {
+            return Err(io::Error::other("it has reported a job in another user's name"));
+        }
+        let rank = match caller {
+            Some(it) if us.access().is_some_and(|access| it.is_admin(&access)) => {
+                format!("admin/{}", it.principal.name)
+            }
+            Some(it) => it.principal.to_string(),
+            None => "member".into(),
+        };
         let (inquirer, report) = oneshot::channel();
-        post.send(Inbound::Inquiry(inquiry, Inquirer(inquirer))).await;
+        post.send(Inbound::Inquiry(inquiry, Inquirer { report: inquirer, rank })).await;
         wire.queue(&report.await.map_err(io::Error::other)?);
     }
 }

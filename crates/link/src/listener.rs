@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fmt, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -21,10 +21,11 @@ use tracing::{debug, warn};
 
 use crate::budget::Budget;
 use crate::greeting::{self, Answer, Greeting, Purpose, Rebuff};
+use crate::identity::Unproven;
 use crate::throttle::Throttle;
 use crate::transport::{self, Transport};
 use crate::wire::Wire;
-use crate::{Credentials, DialError, Heads, Versions};
+use crate::{Credentials, DialError, Heads, Identity, Role, Versions};
 
 const BACKLOG: i32 = 4096;
 const PORCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -166,7 +167,7 @@ impl Drop for PortGuard {
     }
 }
 
-/// A caller that knows the secret and runs the same versions, and waits for an answer.
+/// A caller that has proven itself, may make this call, runs the same versions, and waits for an answer.
 pub(crate) struct Call {
     pub(crate) purpose: Purpose,
     wire: Wire,
@@ -176,9 +177,16 @@ pub(crate) struct Call {
 impl Call {
     async fn prove(socket: TcpStream, us: Credentials) -> io::Result<Self> {
         transport::tune(&socket)?;
-        let mut wire = Wire::new(TlsAcceptor::from(us.server).accept(Transport::direct(socket)).await?);
+        let (keys, from) = (us.keys(), socket.peer_addr()?);
+        let accepted = TlsAcceptor::from(keys.server.clone()).accept(Transport::direct(socket)).await;
+        let mut wire = Wire::new(accepted.inspect_err(|error| {
+            Unproven::of(error).inspect(|why| warn_of_refusal(from, format_args!("its certificate {why}")));
+        })?);
         match greeting::decode(&wire.expect_frame().await?, &us.versions)? {
-            Greeting::Understood(purpose) => Ok(Self { purpose, wire, versions: us.versions }),
+            Greeting::Understood(purpose) => {
+                wire.hold_to_proof(&us, keys)?;
+                Self { purpose, wire, versions: us.versions.clone() }.admit(&us, from).await
+            }
             Greeting::OtherVersions(theirs) => {
                 warn_of_other_versions(wire.far_end(), &theirs, &us.versions);
                 wire.queue(&us.versions);
@@ -186,6 +194,26 @@ impl Call {
                 Err(io::Error::other(format!("it runs {theirs}")))
             }
         }
+    }
+
+    async fn admit(self, us: &Credentials, from: SocketAddr) -> io::Result<Self> {
+        let Some(caller) = self.identity() else { return Ok(self) };
+        let only_looks = matches!(self.purpose, Purpose::Head | Purpose::Inquiry(_) | Purpose::Tunnel(_));
+        let why = match (caller.principal.role, us.access()) {
+            (_, Some(access)) if caller.is_revoked(&access) => Rebuff::Revoked,
+            (Role::Task | Role::Agent, _) if !only_looks => Rebuff::NotAllowed,
+            // It is not rebuffed, since it should call again.
+            (Role::User, None) => return Err(io::Error::other("no head has said yet who is revoked")),
+            _ => return Ok(self),
+        };
+        warn_of_refusal(from, format_args!("it is {}: {why:?}", caller.principal));
+        self.rebuff(why).await;
+        Err(io::Error::other(why))
+    }
+
+    /// `None` with a secret.
+    pub(crate) fn identity(&self) -> Option<&Arc<Identity>> {
+        self.wire.peer()
     }
 
     /// Returns when the caller has given up. It has nothing to say until it is answered.
@@ -209,6 +237,13 @@ impl Call {
     fn answer(mut self, answer: Answer) -> Wire {
         self.wire.queue(&(&self.versions, answer));
         self.wire
+    }
+}
+
+fn warn_of_refusal(from: SocketAddr, why: fmt::Arguments) {
+    static WARNINGS: Throttle = Throttle::new();
+    if WARNINGS.allows() {
+        warn!(%from, "refused a caller: {why}");
     }
 }
 

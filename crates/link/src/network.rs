@@ -33,8 +33,8 @@ use crate::listener::{Call, PortGuard};
 use crate::present_head::PresentHead;
 use crate::route::Router;
 use crate::{
-    BindError, Credentials, HeadError, Heads, Inquirer, Listener, Permit, callback, delivery, head, inquiry,
-    tunnel,
+    BindError, Credentials, DialError, Follower, HeadError, Heads, Inquirer, Listener, Permit, Role,
+    callback, delivery, head, inquiry, tunnel,
 };
 
 /// How long a stopping node waits for its goodbyes to go out.
@@ -61,7 +61,7 @@ pub enum Notice {
     Inquiry(Inquiry, Inquirer),
     /// See [`Network::check_reachability`].
     CalledBack(Result<(), Unreachable>),
-    /// This node cannot join: what is at the head's address has another secret or version, or is no head.
+    /// This node cannot join: what is at the head's address has other keys or versions, is no head, or has revoked it.
     Fatal(HeadError),
 }
 
@@ -78,6 +78,7 @@ pub struct Network {
     background: Background,
     _spare_thread: oneshot::Sender<()>,
     port: PortGuard,
+    _keys: Follower,
 }
 
 /// It has a thread and an inbox of its own, so that no inbound lag on the links makes either end seem silent.
@@ -132,6 +133,7 @@ impl Network {
         };
         background.handle().spawn(listener.serve(credentials.clone(), budget, answer, |_| async {}));
 
+        let _keys = credentials.follow().map_err(BindError::Threads)?;
         let head = HeadLine::open(credentials.clone(), heads.clone(), present)?;
         let router = Arc::new(Router::new(advertised, credentials, heads, post));
         background.handle().spawn(router.clone().keep_time());
@@ -148,6 +150,7 @@ impl Network {
             background,
             _spare_thread,
             port,
+            _keys,
         })
     }
 
@@ -291,6 +294,16 @@ impl Network {
         self.dead.contains(incarnation)
     }
 
+    /// A node whose certificate has expired waits for the next, since its whole fleet's may have too.
+    fn is_shut_out(&self, cause: &DialError) -> bool {
+        let is_user = || self.router.credentials.identity().is_some_and(|it| it.principal.role == Role::User);
+        match cause {
+            DialError::StandsByBeside(cause) => self.is_shut_out(cause),
+            DialError::Expired => is_user(),
+            cause => matches!(cause, DialError::Rebuffed(Rebuff::Revoked)),
+        }
+    }
+
     fn sort(&mut self, inbound: Inbound) -> Option<Notice> {
         let event = match inbound {
             Inbound::Event(event) => event,
@@ -313,6 +326,9 @@ impl Network {
             Inbound::HeadConnected(sender, socket) => self.head.connected(sender, socket),
             Inbound::HeadMissed { error, is_machine_up } => {
                 self.head.is_down = is_machine_up;
+                if self.is_shut_out(&error.cause) {
+                    return Some(Notice::Fatal(error));
+                }
                 return self.head.missed(error);
             }
         };
@@ -389,7 +405,7 @@ async fn answer(
         }
         Purpose::Probe(node, _) if node == us => call.accept().close().await,
         Purpose::LargeProbe(node) if node == us => callback::receive_large(call.accept()).await,
-        Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post).await),
+        Purpose::Inquiry(node) if node == us => drop(inquiry::serve(call.accept(), post, &credentials).await),
         Purpose::Tunnel(to) => {
             let (permit, is_member) = oneshot::channel();
             post.send(Inbound::TunnelWanted(to, Permit(permit))).await;

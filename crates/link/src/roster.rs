@@ -59,7 +59,8 @@ async fn ask_the_leader<T>(
         let failure = match search.next().await {
             Ok(wire) => {
                 let failure = match timeout(ANSWER_TIMEOUT, ask(question, as_answer, wire)).await {
-                    Ok(Ok(answer)) => return Ok(answer),
+                    Ok(Ok(Ok(answer))) => return Ok(answer),
+                    Ok(Ok(Err(why))) => break DialError::Denied(why),
                     Ok(Err(error)) => DialError::Broke(error),
                     Err(_) => DialError::Silent,
                 };
@@ -77,12 +78,21 @@ async fn ask_the_leader<T>(
     Err(HeadError { heads: heads.clone(), cause })
 }
 
-async fn ask<T>(question: &ToHead, as_answer: fn(FromHead) -> Option<T>, wire: Wire) -> io::Result<T> {
+/// The inner error says why the head denies it.
+async fn ask<T>(
+    question: &ToHead,
+    as_answer: fn(FromHead) -> Option<T>,
+    wire: Wire,
+) -> io::Result<Result<T, String>> {
     let mut wire = wire.settle(head::GAUGE)?;
     wire.queue(question);
     loop {
-        if let Some(answer) = as_answer(frame::decode(&wire.expect_frame().await?)?.0) {
-            return Ok(answer);
+        let word = frame::decode(&wire.expect_frame().await?)?.0;
+        if let FromHead::Ledger(FromLedger::Denied(why)) = word {
+            return Ok(Err(why));
+        }
+        if let Some(answer) = as_answer(word) {
+            return Ok(Ok(answer));
         }
     }
 }

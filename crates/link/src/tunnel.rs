@@ -1,6 +1,6 @@
 //! Both ends of a tunnel, by which two nodes that cannot reach each other talk through a third.
 //!
-//! The relay serves only callers that know the secret, and connects them only to addresses that live members
+//! The relay serves only callers that have proven themselves, and connects them only to addresses that live members
 //! advertise. It sees only the two nodes' own TLS stream, so everything above works the same with or without it.
 
 use std::net::{IpAddr, SocketAddr};

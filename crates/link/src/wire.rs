@@ -8,6 +8,7 @@ use std::io::{self, IoSlice, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,8 +21,9 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::black_holes::{self, Detector};
+use crate::identity::{Keys, Proof};
 use crate::transport::Transport;
-use crate::{delivery, frame};
+use crate::{Credentials, Identity, delivery, frame};
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -62,6 +64,8 @@ pub(crate) struct Wire {
     last_read: Instant,
     last_written: Instant,
     detector: Detector,
+    /// Present once the greeting has been read.
+    proof: Option<Box<Proof>>,
 }
 
 impl Wire {
@@ -78,7 +82,20 @@ impl Wire {
             last_read: now,
             last_written: now,
             detector: Detector::new(now),
+            proof: None,
         }
+    }
+
+    /// From now on, it fails as soon as its peer would no longer be let in. `keys` are those of its handshake.
+    pub(crate) fn hold_to_proof(&mut self, us: &Credentials, keys: Arc<Keys>) -> io::Result<()> {
+        let chain = self.stream.get_ref().1.peer_certificates().unwrap_or_default();
+        self.proof = Some(Proof::new(us, keys, chain)?.into());
+        Ok(())
+    }
+
+    /// `None` with a secret.
+    pub(crate) fn peer(&self) -> Option<&Arc<Identity>> {
+        self.proof.as_ref()?.peer.as_ref()
     }
 
     /// Readies it, after the greeting, for the traffic that it will carry on the current runtime.
@@ -264,6 +281,11 @@ impl Wire {
     fn poll_read(&mut self, cx: &mut Context) -> Poll<io::Result<Turn>> {
         loop {
             if let Some(frame) = self.take_frame()? {
+                if let Some(proof) = &mut self.proof {
+                    proof.check(self.last_read, || {
+                        self.stream.get_ref().1.peer_certificates().unwrap_or_default()
+                    })?;
+                }
                 return Poll::Ready(Ok(Turn::Frame(frame)));
             }
             let record = ready!(Pin::new(&mut self.stream).poll_fill_buf(cx))?;

@@ -1,7 +1,8 @@
 //! Relays requests to this node's agent, the Python process that supervises the scripts of `tenure submit`.
 //!
 //! The agent starts with the first request that needs it, and ends when its input does. Requests and answers are
-//! lines that start with a number, so one that waits for storage holds up no other. The node reads nothing else in them.
+//! lines that start with a number, so one that waits for storage holds up no other. A request's second word says who makes
+//! it. The node reads nothing else in them.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tenure_core::{AgentAnswer, NodeId, Report};
-use tenure_link::Inquirer;
+use tenure_link::{Inquirer, Voucher};
 
 use crate::NodeOptions;
 use crate::folder::Folder;
@@ -26,6 +27,8 @@ const FINISH_PATIENCE: Duration = Duration::from_secs(65);
 pub struct Agent {
     /// A driver's node has none.
     command: Option<Command>,
+    /// With certificates. It serves the node's workers too.
+    voucher: Option<Voucher>,
     running: Option<Running>,
     next_number: u64,
     finishing_since: Option<Instant>,
@@ -39,18 +42,20 @@ struct Running {
 }
 
 impl Agent {
-    pub fn new(options: &NodeOptions, node: NodeId, folder: &Folder) -> Self {
+    pub fn new(options: &NodeOptions, node: NodeId, folder: &Folder, voucher: Option<Voucher>) -> Self {
         let mut command = Command::new(&options.interpreter);
         command
             .args(["-P", "-m", "tenure._submit.agent", &node.to_string()])
             .arg(folder.scripts_path())
             .env("TENURE_ADDRESS", options.heads.to_string())
+            .envs(voucher.as_ref().and_then(|it| it.pass().variable()))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
             .process_group(0);
         Self {
             command: options.driver.is_none().then_some(command),
+            voucher,
             running: None,
             next_number: 0,
             finishing_since: None,
@@ -70,7 +75,7 @@ impl Agent {
     pub fn relay(&mut self, request: &str, may_start: bool, inquirer: Inquirer) {
         self.running.take_if(|it| it.reader.is_finished());
         if let (None, Some(command), true) = (&self.running, &mut self.command, may_start) {
-            let started = Running::start(command);
+            let started = Running::start(command, self.voucher.as_ref());
             self.running = started.inspect_err(|error| tracing::warn!(%error, "cannot start the agent")).ok();
         }
         match &self.running {
@@ -78,8 +83,9 @@ impl Agent {
                 if !request.contains('\n') && unanswered.lock().len() < MOST_UNANSWERED =>
             {
                 self.next_number += 1;
+                let line = format!("{} {} {request}\n", self.next_number, inquirer.rank());
                 unanswered.lock().insert(self.next_number, inquirer);
-                let _ = lines.send(format!("{} {request}\n", self.next_number));
+                let _ = lines.send(line);
             }
             _ => inquirer.tell(Report::Agent(AgentAnswer(None))),
         }
@@ -87,8 +93,9 @@ impl Agent {
 }
 
 impl Running {
-    fn start(command: &mut Command) -> io::Result<Self> {
+    fn start(command: &mut Command, voucher: Option<&Voucher>) -> io::Result<Self> {
         let mut process = command.spawn()?;
+        voucher.inspect(|it| it.note_agent(process.id()));
         let (mut input, output) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
         let (lines, unsent) = mpsc::channel::<String>();
         let write = move || unsent.iter().try_for_each(|line| input.write_all(line.as_bytes()));

@@ -39,6 +39,24 @@ pub fn ask_agents(
     py.detach(|| cluster.survey().map(ask)).map_err(driver::could_not_connect)
 }
 
+/// The name in this process's certificate. `None` if the cluster has a secret.
+#[pyfunction]
+pub fn certified_name(py: Python<'_>) -> PyResult<Option<String>> {
+    Ok(driver::credentials(py)?.identity().map(|it| it.principal.name.clone()))
+}
+
+/// See [`tenure_link::register_script`].
+#[pyfunction]
+pub fn register_script(py: Python<'_>, pid: u32, user: &str) -> PyResult<()> {
+    Ok(py.detach(|| tenure_link::register_script(pid, user))?)
+}
+
+/// See [`tenure_link::is_revoked`].
+#[pyfunction]
+pub fn is_revoked(py: Python<'_>, user: &str) -> PyResult<bool> {
+    Ok(py.detach(|| tenure_link::is_revoked(user))?)
+}
+
 fn cluster(py: Python<'_>, address: &str) -> PyResult<Cluster> {
     Ok(Cluster { heads: driver::parse_heads(address)?, credentials: driver::credentials(py)? })
 }

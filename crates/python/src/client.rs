@@ -14,7 +14,6 @@ use tenure_core::{
     ReadMode, Reply, Request, RequestId, SiteId, Whereabouts, WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
-use tenure_link::Credentials;
 use tenure_node::wire::Pass;
 
 use crate::channel::{Channel, SIGNAL_CHECK, Topic};
@@ -72,10 +71,12 @@ impl Client {
         self.open_session()?;
         Ok(match &self.role {
             Role::Driver(embedded) => embedded.cluster.clone(),
-            Role::Worker(Pass { heads, secret, .. }) => Cluster {
-                heads: heads.clone(),
-                credentials: Credentials::new(secret, crate::versions::versions(py)?),
-            },
+            Role::Worker(Pass { heads, proof, .. }) => {
+                let versions = crate::versions::versions(py)?;
+                let credentials =
+                    py.detach(|| proof.credentials(versions)).map_err(driver::could_not_connect)?;
+                Cluster { heads: heads.clone(), credentials }
+            }
         })
     }
 

@@ -11,10 +11,13 @@ use std::time::Duration;
 use parking_lot::{Mutex, Once};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, Priority, ProcessId, Reply, Request, to_units};
+use tenure_core::{
+    Job, JobId, JobOutcome, KILLED_BY_POLICY, OwnerId, Platform, Priority, ProcessId, Reply, Request,
+    to_units,
+};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
-use tenure_link::{Credentials, Heads, Secret};
+use tenure_link::{Credentials, Heads, Role, Secret};
 use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
@@ -61,7 +64,13 @@ pub struct Embedded {
 
 pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedded)> {
     tenure_store::reserve_standard_streams();
-    let credentials = credentials(py)?;
+    // A cluster of its own has nobody else in it, so it needs no certificates.
+    let credentials = match options.address {
+        Some(_) => credentials(py)?,
+        None => Credentials::new(&Secret::load().map_err(could_not_start)?, crate::versions::versions(py)?),
+    };
+    credentials.require(Role::User).map_err(could_not_start)?;
+    let user = user(py, &credentials)?;
     let (heads, head, cpus) = match options.address {
         Some(address) => (parse_heads(address)?, None, Some(0.0)),
         None => {
@@ -121,7 +130,6 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     }
 
     let Embedded { node, mailbox, offers, .. } = &embedded;
-    let user: Arc<str> = short_name(&variable("TENURE_USER").unwrap_or_else(|| user(py))).into();
     let named =
         options.account.map(str::to_owned).or_else(|| variable("TENURE_ACCOUNT")).map(|it| short_name(&it));
     let account = node.accounts().unwrap_or_default().admit(&user, named.as_deref(), options.priority);
@@ -218,9 +226,9 @@ impl Driver for Postman {
 
     fn closed(&mut self, why: &Stopped) {
         if let Stopped::Killed { by } = why {
-            let why = format!(
-                "This job was killed by {by}, with `tenure kill`. Its tasks have ended and its results are gone."
-            );
+            let how = if by.starts_with(KILLED_BY_POLICY) { "" } else { ", with `tenure kill`" };
+            let why =
+                format!("This job was killed by {by}{how}. Its tasks have ended and its results are gone.");
             return self.mailbox.close_with(why, JobKilledError::new_err);
         }
         self.mailbox.close(match why {
@@ -245,8 +253,17 @@ fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+fn user(py: Python<'_>, credentials: &Credentials) -> PyResult<Arc<str>> {
+    match (credentials.identity().map(|it| it.principal.name.clone()), variable("TENURE_USER")) {
+        (Some(proven), Some(named)) if proven != named => Err(PyValueError::new_err(format!(
+            "TENURE_USER is {named:?}, but this process has the certificate of {proven}. Unset TENURE_USER."
+        ))),
+        (proven, named) => Ok(short_name(&proven.or(named).unwrap_or_else(|| login(py))).into()),
+    }
+}
+
 /// The login name, or the number of a user that has none, as in many containers.
-fn user(py: Python<'_>) -> String {
+fn login(py: Python<'_>) -> String {
     let login = || py.import("getpass")?.call_method0("getuser")?.extract();
     login().unwrap_or_else(|_| rustix::process::getuid().as_raw().to_string())
 }
@@ -260,7 +277,8 @@ pub fn platform(py: Python<'_>) -> PyResult<Platform> {
 }
 
 pub fn credentials(py: Python<'_>) -> PyResult<Credentials> {
-    Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, crate::versions::versions(py)?))
+    let versions = crate::versions::versions(py)?;
+    py.detach(|| Credentials::load(versions)).map_err(could_not_start)
 }
 
 pub fn parse_heads(address: &str) -> PyResult<Heads> {

@@ -91,6 +91,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;
     module.add_function(wrap_pyfunction!(agents::ask_agents, module)?)?;
+    module.add_function(wrap_pyfunction!(agents::certified_name, module)?)?;
+    module.add_function(wrap_pyfunction!(agents::register_script, module)?)?;
+    module.add_function(wrap_pyfunction!(agents::is_revoked, module)?)?;
     module.add_function(wrap_pyfunction!(exit_status::append_after_failure, module)?)?;
     module.add_function(wrap_pyfunction!(exit_status::fail_at_exit, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;

@@ -1,10 +1,11 @@
 """The process that a node starts for `tenure submit`. It ends with its input, and its scripts end with it.
 
-Each line of its input is a number and a request. It answers with that number, and `{"Ok": VALUE}` or
-`{"Err": WHY}`. Users may have no access to the cluster's storage, so it reads and writes that for them.
+Each line of its input is a number, a caller and a request. It answers with that number, and `{"Ok": VALUE}`
+or `{"Err": WHY}`. Users may have no access to the cluster's storage, so it reads and writes that for them.
 """
 
 import base64
+import contextlib
 import json
 import os
 import re
@@ -15,14 +16,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from tenure._native import checksum, make_private_folder
+from tenure._native import checksum, is_revoked, make_private_folder
 from tenure._resume import mounts
 from tenure._storage import absolute
+from tenure._submit import callers
 from tenure._submit.agents import Agents, Found
 from tenure._submit.submission import Job, Outcome, Position, Submission, killed_by
 from tenure._submit.supervisor import Supervisor
 
 _LONGEST_READ_S, _POLL_S = 10.0, 0.25
+_REVOCATION_POLL_S = 1.0
 _LAST_WRITES_S = _JUST_ENDED_S = 60.0
 _START_OF_AN_ID = re.compile("[0-9a-f]{4,16}")
 
@@ -39,12 +42,13 @@ class Agent:
     def upload(self, id: str, piece: str) -> None:
         self._uploads.setdefault(id, bytearray()).extend(base64.b64decode(piece))
 
-    def store(self, address: str | None, id: str, data_checksum: str) -> str:
+    def store(self, address: str | None, id: str, data_checksum: str, user: str | None = None) -> str:
         """Saves the submission, and returns its address. Nothing runs yet, so another node may be tried."""
         if checksum(data := bytes(self._uploads.pop(id, b""))) != data_checksum:
             raise ValueError("the script's folder did not arrive whole")
         fields, _, folder = data.partition(b"\n")
         job = Job._make(json.loads(fields))
+        job.require_user(user)
         if not address:
             os.close(make_private_folder(address := str(self._scratch)))
         submission = Submission(address, job.id)
@@ -56,19 +60,20 @@ class Agent:
         """Raises unless this node can read the submission."""
         Submission(address, id).job()
 
-    def stand_by(self, address: str, id: str) -> None:
+    def stand_by(self, address: str, id: str, user: str | None = None) -> None:
         submission, known = Submission(address, id), self._supervisors.get(key := _key(address, id))
         if known is None or (known.is_done and known.is_outdated_by(submission)):
             supervisor = Supervisor(self._cluster, self._node, submission, submission.job(), self._scratch)
+            supervisor.job.require_user(user)
             mounts.remember(submission.run.storage.address)
             with self._lock:
                 if self._supervisors.get(key) is known:
                     self._supervisors[key] = supervisor
                     supervisor.start()
 
-    def start(self, address: str, id: str) -> int:
+    def start(self, address: str, id: str, user: str | None = None) -> int:
         """Returns how many other nodes stand by."""
-        self.stand_by(address, id)
+        self.stand_by(address, id, user)
         supervisor, deadline = self._supervisors[_key(address, id)], time.monotonic() + _LONGEST_READ_S
         # This node was chosen for the first launch, so it claims that before the others hear of the job.
         while not (supervisor.launch or supervisor.is_done) and time.monotonic() < deadline:
@@ -119,16 +124,19 @@ class Agent:
             )
         }
 
-    def kill(self, id: str, run: str | None, by: str) -> bool:
+    def kill(self, id: str, run: str | None, by: str, user: str | None = None) -> bool:
         unfinished = [it for it in self._of(id, run) if not it.outcome] or self._of(id, run)[-1:]
+        for supervisor in unfinished:
+            supervisor.job.require_user(user)
         return max(it.kill(by) for it in unfinished)
 
-    def kill_stored(self, address: str, id: str, by: str) -> bool:
+    def kill_stored(self, address: str, id: str, by: str, user: str | None = None) -> bool:
         """For a job that no agent knows of, which `tenure wait` would otherwise take up."""
         submission = Submission(address, id)
+        submission.job().require_user(user)
         return not Outcome.of(submission.launches.last_claim()) and submission.end_now(killed_by(by)).is_kill
 
-    def read(self, address: str, id: str, position: Position | None) -> object:
+    def read(self, address: str, id: str, position: Position | None, user: str | None = None) -> object:
         """As `Submission.read`, but it waits some seconds for news, and until the last launch is over."""
         submission, deadline = Submission(address, id), time.monotonic() + _LONGEST_READ_S
         is_watched = _key(address, id) in self._supervisors
@@ -143,10 +151,10 @@ class Agent:
                     f"tenure: The output of job {id} is no longer at {address}. It may have been pruned.\n"
                 )
                 return base64.b64encode(os.fsencode(notice)).decode(), position, supervisor.outcome
-            submission.job()
+            job = submission.job()
             output, position, outcome = submission.read(position)
-            if outcome and not is_done:
-                self.stand_by(address, id)
+            if outcome and not is_done and user in (None, job.user):
+                self.stand_by(address, id, user)
                 is_watched, outcome = True, None
             is_late = time.monotonic() > deadline
             if is_late and not (output or is_watched) and submission.last_lease() == first_lease:
@@ -154,6 +162,19 @@ class Agent:
             if output or outcome or is_late:
                 return base64.b64encode(output).decode(), position, outcome
             time.sleep(_POLL_S)
+
+    def kill_revoked_users_jobs(self) -> None:
+        """For ever. The head kills their drivers, but a script may go on without one."""
+        while True:
+            time.sleep(_REVOCATION_POLL_S)
+            for supervisor in list(self._supervisors.values()):
+                with contextlib.suppress(OSError):  # The kill is recorded once the storage is back.
+                    if (
+                        supervisor.launch
+                        and not supervisor.outcome
+                        and is_revoked(user := supervisor.job.user)
+                    ):
+                        supervisor.kill(f"the cluster's policy, which has revoked the certificate of {user}")
 
     def abandon(self) -> None:
         busy = [it for it in list(self._supervisors.values()) if not it.is_done]
@@ -176,17 +197,21 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)
     agent, writing = Agent(int(sys.argv[1], 16), Path(sys.argv[2])), threading.Lock()
 
-    def answer(number: str, request: str) -> None:
+    def answer(number: str, caller: str, request: str) -> None:
         try:
             name, arguments = json.loads(request)
-            reply = json.dumps({"Ok": getattr(agent, name)(**arguments)})
+            reply = json.dumps({"Ok": getattr(agent, name)(**callers.vet(caller, name, arguments))})
+        except callers.NotAllowedError as error:
+            reply = json.dumps({"Err": str(error)})
         except Exception as error:
             reply = json.dumps({"Err": f"on {os.uname().nodename}, {error}"})
         with writing:
             print(number, reply, flush=True)
 
+    if os.environ.get("TENURE_IDENTITY"):
+        threading.Thread(target=agent.kill_revoked_users_jobs, daemon=True).start()
     for line in sys.stdin.buffer:
-        threading.Thread(target=answer, args=line.decode().split(" ", 1), daemon=True).start()
+        threading.Thread(target=answer, args=line.decode().split(" ", 2), daemon=True).start()
     agent.abandon()
     os._exit(0)  # A supervisor may be stuck in a call to the storage.
 

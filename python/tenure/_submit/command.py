@@ -13,7 +13,7 @@ import time
 from os.path import realpath
 from typing import NamedTuple
 
-from tenure._native import checksum
+from tenure._native import certified_name, checksum
 from tenure._storage import absolute
 from tenure._submit import agents, folders
 from tenure._submit.agents import AgentError, Agents, Found, Request, SilenceError
@@ -196,7 +196,7 @@ def _identity() -> dict[str, str]:
     user = f"uid {os.getuid()}"
     with contextlib.suppress(KeyError, OSError):
         user = getpass.getuser()
-    return {"TENURE_USER": user} | {
+    return {"TENURE_USER": certified_name() or user} | {
         it: os.environ[it] for it in ("TENURE_USER", "TENURE_ACCOUNT") if os.environ.get(it)
     }
 

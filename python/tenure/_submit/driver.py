@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tenure._api import job_notes
-from tenure._native import Fence
+from tenure._native import Fence, register_script
 from tenure._submit import exit_note
 
 _MOST_UNSAVED_BYTES = 64 << 20
@@ -102,6 +102,7 @@ class Driver:
         )
         try:
             self._fence.watch(self._process.pid, longest_pause_s)
+            register_script(self._process.pid, environment.get("TENURE_USER", ""))
         except OSError:
             self.kill()
             raise

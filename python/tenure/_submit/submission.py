@@ -14,6 +14,7 @@ from tenure._resume import documents, mounts
 from tenure._resume.documents import DamagedError
 from tenure._resume.run import KEPT_VALUES, SUBMISSION_PREFIX, Claim, Lease, Run
 from tenure._storage import open_address
+from tenure._submit.callers import NotAllowedError
 
 _ANSWER_BYTES = 4 << 20
 
@@ -27,6 +28,14 @@ class Job(NamedTuple):
     restarts: int
     is_shared: bool
     """If not, its files are in the folder of one node, and it has no run."""
+
+    @property
+    def user(self) -> str:
+        return self.environment.get("TENURE_USER", "")
+
+    def require_user(self, user: str | None) -> None:
+        if user not in (None, self.user):
+            raise NotAllowedError(f"job {self.id} is in the name of {self.user}, and this is user/{user}")
 
 
 class Outcome(NamedTuple):

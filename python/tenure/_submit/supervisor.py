@@ -90,7 +90,10 @@ class Supervisor:
                 first_of_each[it.machine] != it,
             )
         )
-        request: agents.Request = "stand_by", {"address": self._address, "id": self.job.id}
+        request: agents.Request = (
+            "stand_by",
+            {"address": self._address, "id": self.job.id, "user": self.job.user},
+        )
         self._standbys = [
             *self._cluster.ask_all([it.node for it in others[:_STANDBYS]], request, int(LEASE_S)).by_node
         ]

@@ -31,6 +31,10 @@ const JOIN_PATIENCE: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 10;
 
 pub(crate) fn up(options: &Up, credentials: &Credentials, interpreter: &Path) -> Result<()> {
+    anyhow::ensure!(
+        credentials.secret().is_some(),
+        "`tenure up` uses a secret; unset TENURE_IDENTITY and TENURE_AUTHORITY"
+    );
     let record = Record::lock()?;
     if record.processes().iter().any(|(_, process)| process.is_running()) {
         let at = address()?.map(|address| format!(" at {address}")).unwrap_or_default();

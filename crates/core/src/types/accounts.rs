@@ -76,7 +76,7 @@ impl Accounts {
     /// A job that names no account has this and its user's name. No name in a policy has a control character.
     const OF_USER: char = '\0';
 
-    /// Returns the account of a new job. A job that is running is never refused, however the policy changes.
+    /// Returns the account of a new job. With a shared secret, a job that is running is never refused.
     pub fn admit(
         &self,
         user: &Arc<str>,
@@ -89,7 +89,7 @@ impl Accounts {
             Ok(claimed)
         } else if named.is_some() && !self.0.contains_key(&claimed) {
             Err(AccountError::Unknown { account, known: self.0.keys().cloned().collect() })
-        } else if rules.users.as_ref().is_some_and(|users| !users.iter().any(|it| **it == **user)) {
+        } else if !self.is_open_to(user, &claimed) {
             Err(AccountError::NotListed { account, user: user.clone() })
         } else if let Some(asked) = priority.filter(|&asked| asked > rules.priority) {
             Err(AccountError::PriorityTooHigh { most: rules.priority, account, asked })
@@ -98,14 +98,20 @@ impl Accounts {
         }
     }
 
+    /// Whether this user may have a job for which [`Self::admit`] has returned `account`.
+    pub fn is_open_to(&self, user: &str, account: &str) -> bool {
+        account.strip_prefix(Self::OF_USER).is_none_or(|holder| holder == user)
+            && self.rules(account).users.as_ref().is_none_or(|users| users.iter().any(|it| it == user))
+    }
+
     /// The account that a job uses under this policy, given what [`Self::admit`] returned for it.
     pub(crate) fn resolve<'a>(&'a self, account: &'a Arc<str>) -> &'a Arc<str> {
         self.entry(account).map_or(account, |(name, _)| name)
     }
 
     /// The same, for people.
-    pub fn name_of<'a>(&'a self, account: &'a Arc<str>) -> &'a str {
-        self.resolve(account).trim_start_matches(Self::OF_USER)
+    pub fn name_of<'a>(&'a self, account: &'a str) -> &'a str {
+        self.entry(account).map_or(account, |(name, _)| name).trim_start_matches(Self::OF_USER)
     }
 
     pub(crate) fn terms(&self, account: &Arc<str>, asked: Option<Priority>) -> JobTerms {

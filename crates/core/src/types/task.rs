@@ -21,7 +21,7 @@ pub struct Job {
     pub id: JobId,
     /// For people. The default is the script's name, and several jobs may have the same.
     pub name: Arc<str>,
-    /// The login name that the driver reports. Nobody verifies it.
+    /// The name in the driver's certificate. With a shared secret it is the login name, which nobody verifies.
     pub user: Arc<str>,
     /// Whose share of the cluster it uses. For a job that has named none, [`crate::Accounts::name_of`] gives the name.
     pub account: Arc<str>,

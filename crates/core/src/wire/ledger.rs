@@ -3,9 +3,11 @@
 //! These messages travel on the ordinary connections to the head, but only the shells read them. No core decides
 //! anything by them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Effort, Incarnation, JobId, Moment, NodeId, Progress};
+use crate::{Access, Effort, Incarnation, JobId, Moment, NodeId, Progress};
 
 /// The name under which tasks are counted once their job has too many others.
 pub const OTHER_TASKS: &str = "(other tasks)";
@@ -40,6 +42,10 @@ pub enum FromLedger {
     LogSaved { job: JobId, until: Moment },
     /// The head has saved the last report of this job, which the node had passed on.
     Noted(JobId),
+    /// With certificates, it comes first on each member's connection, and again when the policy changes.
+    Access(Arc<Access>),
+    /// The caller's certificate does not allow what it has just asked, for this reason.
+    Denied(String),
 }
 
 /// All that one node has counted for a job so far. A report replaces the last one, so it is safe to repeat or lose one.

@@ -2,6 +2,7 @@
 //!
 //! It is data, with the limits that a receiver checks. `crates/link/tests/protocol.txt` pins its encoding.
 
+mod access;
 mod actors;
 mod allocation;
 mod dossier;
@@ -21,6 +22,7 @@ mod task_list;
 mod twins;
 mod window;
 
+pub use access::*;
 pub use actors::*;
 pub use allocation::*;
 pub use dossier::*;

@@ -234,7 +234,7 @@ impl Ledger {
     }
 
     /// Returns false if the job had already ended in another way.
-    fn kill(&self, job: JobId, by: String) -> bool {
+    pub fn kill(&self, job: JobId, by: String) -> bool {
         let is_killed = self.entries.update(job, |entry| entry.kill(by.clone()));
         if is_killed {
             self.members.tell_all(&FromLedger::Killed { job, by });

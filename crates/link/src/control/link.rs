@@ -15,7 +15,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::{debug, warn};
 
+use super::users;
 use super::{Ledger, SEGMENT_BYTES, batch};
+use crate::Role;
 use crate::alarm::Alarm;
 use crate::black_holes;
 use crate::dial::DialError;
@@ -217,7 +219,16 @@ impl Link {
             self.redials.on_acked(self.ledger.awaits_ack(), self.last_used);
             self.dial.take_if(|dial| matches!(dial, Dial::Queued { reason: Reason::Stalled, .. }));
         }
-        if let Some(messages) = batch {
+        if let Some(mut messages) = batch {
+            let peer = self.connection.as_ref().and_then(|it| it.wire.peer());
+            if let Some(user) = peer.filter(|it| it.principal.role == Role::User).cloned() {
+                let (driver, us) = (self.peer.incarnation.node, &self.router.credentials);
+                if let Err(why) = users::vet(&mut messages, driver, &user.principal.name, us).await {
+                    // The batch has been counted as received, so the link cannot go on without it.
+                    self.router.post.event(Event::Unreadable(self.peer)).await;
+                    return Err(self.refuse(why).await);
+                }
+            }
             self.router
                 .post
                 .event(Event::Received { from: self.peer, to: self.us.incarnation, messages })

@@ -6,6 +6,7 @@
 pub mod batch;
 mod ledger;
 mod link;
+mod users;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

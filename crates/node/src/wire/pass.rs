@@ -10,12 +10,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use tenure_link::{Heads, Secret};
+use tenure_link::{Heads, WorkerPass};
 
 #[derive(Clone)]
 pub struct Pass {
     pub heads: Heads,
-    pub secret: Secret,
+    pub proof: WorkerPass,
     /// Where other machines reach the worker's node.
     pub host: IpAddr,
 }
@@ -23,7 +23,8 @@ pub struct Pass {
 impl Pass {
     pub(crate) fn write(&self) -> io::Result<OwnedFd> {
         let mut file = File::from(memfd_create("tenure-pass", MemfdFlags::CLOEXEC)?);
-        write!(file, "{}\n{}\n{}", self.host, self.heads, self.secret.reveal())?;
+        let fields = (self.heads.to_string(), &self.proof, self.host);
+        file.write_all(&postcard::to_stdvec(&fields).map_err(io::Error::other)?)?;
         Ok(file.into())
     }
 
@@ -32,10 +33,7 @@ impl Pass {
         let mut bytes = vec![0; file.metadata()?.len() as usize];
         // Every worker shares the file's position.
         file.read_exact_at(&mut bytes, 0)?;
-        let text = String::from_utf8(bytes).map_err(io::Error::other)?;
-        let (host, rest) = text.split_once('\n').ok_or(io::ErrorKind::InvalidData)?;
-        let host = host.parse().map_err(io::Error::other)?;
-        let (heads, token) = rest.split_once('\n').ok_or(io::ErrorKind::InvalidData)?;
-        Ok(Self { heads: heads.parse().map_err(io::Error::other)?, secret: Secret::new(token), host })
+        let (heads, proof, host): (String, _, _) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        Ok(Self { heads: heads.parse().map_err(io::Error::other)?, proof, host })
     }
 }

@@ -281,6 +281,7 @@ impl ForkServer {
             .args(["-P", "-m", "tenure._worker.fork_server"])
             // For the commands that tasks run.
             .env("TENURE_ADDRESS", launch.pass.heads.to_string())
+            .envs(launch.pass.proof.variable())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
             .env("TENURE_MEMORY_CODE_FOLDER", &launch.memory_code_folder)
             .env("TENURE_ENVIRONMENT", environment)

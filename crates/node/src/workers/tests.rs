@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 use tempfile::TempDir;
 use tenure_core::{Printed, Request};
-use tenure_link::Secret;
+use tenure_link::WorkerPass;
 use tenure_store::Turnstile;
 
 use super::*;
@@ -39,7 +39,7 @@ impl Rig {
         let arena = Arena::create(&dir.path().join("spill")).unwrap();
         let pass = Pass {
             heads: "127.0.0.1:1".parse().unwrap(),
-            secret: Secret::new(""),
+            proof: WorkerPass::Secret(String::new(), None),
             host: [127, 0, 0, 1].into(),
         };
         let launch = Launch {

@@ -1,0 +1,20 @@
+//! Who may do what, in a cluster whose members have certificates. The head sends it to every member.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Accounts;
+
+/// How the record of a job starts to say who killed it, if the policy did.
+pub const KILLED_BY_POLICY: &str = "the cluster's policy";
+
+/// The whole policy file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Access {
+    /// The users who may drain nodes, release names and kill any job.
+    pub admins: BTreeSet<String>,
+    /// Each is `user/NAME`, `node/NAME` or `serial/HEX`.
+    pub revoked: BTreeSet<String>,
+    pub accounts: Accounts,
+}

@@ -1,0 +1,252 @@
+//! Where a process gets its keys from. A source can be read again, which is how keys change with no restart.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::{env, fmt};
+
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+use tenure_store::{Team, Trusted};
+
+use super::{Principal, Role, voucher};
+use crate::secret::read_private;
+use crate::{Credentials, Secret, SecretError, Versions};
+
+const IDENTITY: &str = "TENURE_IDENTITY";
+const AUTHORITY: &str = "TENURE_AUTHORITY";
+/// In [`IDENTITY`], this comes before the name of a node's socket.
+const ASK_NODE: &str = "node:";
+const MOST_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error(transparent)]
+    Secret(#[from] SecretError),
+    #[error(
+        "{IDENTITY} and {AUTHORITY} go together, and only one is set; set both, or neither to use the secret"
+    )]
+    HalfSet,
+    #[error("cannot use {place}: {why}")]
+    Unusable { place: String, why: String },
+    #[error("this needs the certificate of a {needed}, and {IDENTITY} is that of {has}{}", advice(has.role))]
+    WrongRole { needed: Role, has: Principal },
+    #[error(
+        "tasks run as this user, so they could read the node's key in {}; let only root read that file, and have \
+         root pass it as standard input, with {IDENTITY}=- (see docs/identity.md)",
+        .0.display()
+    )]
+    OpenToTasks(PathBuf),
+}
+
+fn advice(role: Role) -> &'static str {
+    if role == Role::Task { ", since tasks get no key" } else { "" }
+}
+
+pub(crate) enum Source {
+    Secret(Secret),
+    Files {
+        identity: IdentityFile,
+        authority: PathBuf,
+    },
+    /// The name of the socket of the node that has started this process.
+    Node(String),
+}
+
+pub(crate) enum IdentityFile {
+    Path(PathBuf),
+    /// Standard input, which a more privileged process may have opened. What is written into that file later is seen.
+    Open(File),
+    /// Standard input was a pipe.
+    Text(String),
+}
+
+/// What a source has at one time. Certificates and keys are DER.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Material {
+    Secret(Secret),
+    Certified(Certified),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Certified {
+    pub authorities: Vec<Vec<u8>>,
+    pub chain: Vec<Vec<u8>>,
+    pub key: Key,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Key {
+    Own(Vec<u8>),
+    /// The node at this socket signs each handshake.
+    AtNode(String),
+}
+
+/// What a node gives its workers, so that they can ask the head about the cluster.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum WorkerPass {
+    /// The secret, and the file that may have a later one.
+    Secret(String, Option<PathBuf>),
+    /// The name of the node's socket.
+    AskNode(String),
+}
+
+impl Source {
+    pub fn from_environment() -> Result<Self, CredentialsError> {
+        let variable = |name| env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+        if let Some(socket) = Self::socket_of_node() {
+            return Ok(Self::Node(socket));
+        }
+        let (identity, authority) = match (variable(IDENTITY), variable(AUTHORITY)) {
+            (None, None) => return Ok(Self::Secret(Secret::load()?)),
+            (Some(identity), Some(authority)) => (identity, authority),
+            _ => return Err(CredentialsError::HalfSet),
+        };
+        // A driver may change its directory.
+        let absolute = |path: PathBuf| std::path::absolute(&path).unwrap_or(path);
+        let identity = if identity == Path::new("-") {
+            IdentityFile::take_standard_input().map_err(|why| unusable("standard input", why))?
+        } else {
+            IdentityFile::Path(absolute(identity))
+        };
+        Ok(Self::Files { identity, authority: absolute(authority) })
+    }
+
+    pub fn socket_of_node() -> Option<String> {
+        env::var(IDENTITY).ok()?.strip_prefix(ASK_NODE).map(str::to_owned)
+    }
+
+    pub fn can_change(&self) -> bool {
+        !matches!(self, Self::Secret(secret) if secret.file().is_none())
+    }
+
+    pub fn read(&self) -> Result<Material, CredentialsError> {
+        Ok(match self {
+            Self::Secret(secret) => Material::Secret(secret.read_again()?),
+            Self::Node(socket) => {
+                Material::Certified(voucher::fetch(socket).map_err(|why| unusable(self, why))?)
+            }
+            Self::Files { identity, authority } => {
+                let authorities = read_authorities(authority);
+                let place = format_args!("{AUTHORITY}, {}", authority.display());
+                let authorities = authorities.map_err(|why| unusable(place, why))?;
+                let (chain, key) = identity.read().map_err(|why| unusable(self, why))?;
+                Material::Certified(Certified { authorities, chain, key: Key::Own(key) })
+            }
+        })
+    }
+
+    /// The path by which this process's user can get at its key, if there is one.
+    pub fn open_path(&self) -> Option<PathBuf> {
+        match self {
+            Self::Files { identity: IdentityFile::Path(path), .. } => Some(path.clone()),
+            Self::Files { identity: IdentityFile::Open(file), .. } => {
+                let path = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?;
+                // Its owner could change its mode.
+                let is_ours =
+                    fs::metadata(&path).is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
+                (is_ours || File::open(&path).is_ok()).then_some(path)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Secret(_) => f.write_str("the secret"),
+            Self::Files { identity: IdentityFile::Path(path), .. } => {
+                write!(f, "{IDENTITY}, {}", path.display())
+            }
+            Self::Files { .. } => write!(f, "{IDENTITY}, from standard input"),
+            Self::Node(_) => f.write_str("the identity that this process's node gives it"),
+        }
+    }
+}
+
+impl IdentityFile {
+    /// It puts `/dev/null` in its place, so that no child inherits it.
+    fn take_standard_input() -> io::Result<Self> {
+        let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+        rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+        if file.metadata()?.is_file() {
+            return Ok(Self::Open(file));
+        }
+        io::read_to_string(file.take(MOST_BYTES)).map(Self::Text)
+    }
+
+    fn read(&self) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
+        let text = match self {
+            Self::Path(path) => read_private(path)?,
+            Self::Text(text) => text.clone(),
+            Self::Open(file) => {
+                let mut bytes = vec![0; file.metadata()?.len().min(MOST_BYTES) as usize];
+                file.read_exact_at(&mut bytes, 0)?;
+                String::from_utf8(bytes).map_err(io::Error::other)?
+            }
+        };
+        Ok((certificates(&text)?, private_key(&text)?.secret_der().to_vec()))
+    }
+}
+
+impl WorkerPass {
+    pub fn credentials(&self, versions: Versions) -> Result<Credentials, CredentialsError> {
+        match self {
+            Self::AskNode(socket) => Credentials::from_source(Source::Node(socket.clone()), versions),
+            Self::Secret(token, file) => {
+                let secret = Secret::new(token).in_file(file.clone());
+                Ok(Credentials::new(&secret.read_again().unwrap_or(secret), versions))
+            }
+        }
+    }
+
+    /// What the node's children need in their environment.
+    pub fn variable(&self) -> Option<(&'static str, String)> {
+        match self {
+            Self::AskNode(socket) => Some((IDENTITY, format!("{ASK_NODE}{socket}"))),
+            Self::Secret(..) => None,
+        }
+    }
+}
+
+pub(crate) fn unusable(place: impl fmt::Display, why: impl fmt::Display) -> CredentialsError {
+    CredentialsError::Unusable { place: place.to_string(), why: why.to_string() }
+}
+
+fn read_authorities(path: &Path) -> io::Result<Vec<Vec<u8>>> {
+    let text = fs::read_to_string(Trusted::open(path, Team::default())?.by_descriptor())?;
+    if private_key(&text).is_ok() {
+        return Err(io::Error::other(
+            "it has a private key, and must have only the authorities' certificates",
+        ));
+    }
+    certificates(&text)
+}
+
+pub(super) fn certificates(text: &str) -> io::Result<Vec<Vec<u8>>> {
+    let found = CertificateDer::pem_slice_iter(without_mark(text)).map(|it| it.map(|der| der.to_vec()));
+    let found = found.collect::<Result<Vec<_>, _>>().map_err(|why| damaged(&why))?;
+    if found.is_empty() { Err(io::Error::other("it has no certificate in PEM form")) } else { Ok(found) }
+}
+
+pub(super) fn private_key(text: &str) -> io::Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_slice(without_mark(text)).map_err(|why| match why {
+        pem::Error::NoItemsFound => io::Error::other("it has no private key in PEM form, with no passphrase"),
+        why => damaged(&why),
+    })
+}
+
+/// Some editors start a file with a byte order mark, which would hide its first section.
+fn without_mark(text: &str) -> &[u8] {
+    text.trim_start_matches('\u{feff}').as_bytes()
+}
+
+/// The library's own message may quote a line of the key.
+fn damaged(why: &pem::Error) -> io::Error {
+    let what = if matches!(why, pem::Error::MissingSectionEnd { .. }) { "cut short" } else { "damaged" };
+    io::Error::other(format!("its PEM is {what}"))
+}
