@@ -5,9 +5,9 @@ import secrets
 import time
 from pathlib import Path
 
-from support.scenes.certified import ends_with_no_repeat, goes_on, steady, wait_for_line
 from support.firms import Firm
 from support.processes import command
+from support.scenes.certified import ends_with_no_repeat, goes_on, steady, wait_for_line
 
 
 def test_the_secret_is_changed_under_a_job(cluster, script, trace):

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import tenure
+from support.processes import command, is_running
 from support.scenes.certified import (
     ACCOUNTS,
     POLICY,
@@ -20,7 +21,6 @@ from support.scenes.certified import (
     steady,
     wait_for_line,
 )
-from support.processes import command, is_running
 from support.trace import eventually
 
 REVOCATION_LIMIT_S = 10

@@ -1,4 +1,4 @@
-"""Keeps the cluster's secret, and this user's private key, out of the folders that are sent to other machines, or stored."""
+"""Keeps the cluster's secret and this user's key out of the folders that are sent elsewhere, or stored."""
 
 import contextlib
 import os
