@@ -49,7 +49,7 @@ def test_a_driver_that_has_only_the_removed_secret_is_cut_off_until_it_is_back(c
     job = firm.job(steady(trace))
     goes_on(trace)
     file.write_text(new)
-    job.wait_for_output("is waiting, because no")
+    job.wait_for_output("it has a different secret")
     file.write_text(f"{new}\n{old}")
     goes_on(trace)
     trace.open("end")

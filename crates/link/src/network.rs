@@ -61,6 +61,8 @@ pub enum Notice {
     Inquiry(Inquiry, Inquirer),
     /// See [`Network::check_reachability`].
     CalledBack(Result<(), Unreachable>),
+    /// The head and this member, which has joined, no longer accept each other's keys.
+    Distrust(String),
     /// This node cannot join: what is at the head's address has other keys or versions, is no head, or has revoked it.
     Fatal(HeadError),
 }
@@ -381,6 +383,7 @@ impl HeadLine {
         if self.trouble != trouble {
             warn!("{error} (still trying)");
             self.trouble = trouble;
+            return error.cause.is_about_proof().then(|| Notice::Distrust(error.to_string()));
         }
         None
     }

@@ -175,6 +175,9 @@ impl Notices {
                      room, and otherwise waits. One that loses both copies may become unreadable. Give this node more room on disk."
                 )
             }
+            Warning::Distrust(why) => {
+                format!("{why}. If the nodes refuse this driver too, its job waits until then.")
+            }
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),
             Warning::Excluded(exclusion) if !self.excluded.insert(exclusion.node) => return String::new(),
             Warning::Excluded(exclusion) => format!(

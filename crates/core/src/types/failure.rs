@@ -206,6 +206,8 @@ pub enum Warning {
     },
     Excluded(Exclusion),
     Unreachable(Unreachable),
+    /// The head and the driver no longer accept each other's keys, as this says.
+    Distrust(String),
     /// This task has failed on every node that answers, and keeps its last try for one that is expected back.
     LastTryWaits {
         task: String,
@@ -286,6 +288,7 @@ impl Warning {
                 _ => size_of::<Failure>(),
             },
             Self::Excluded(exclusion) => exclusion.task.len(),
+            Self::Distrust(why) => why.len(),
             Self::OutputDropped { .. } | Self::Unreachable(_) | Self::DiskAtFault { .. } => 0,
         }
     }

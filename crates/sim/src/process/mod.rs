@@ -309,7 +309,8 @@ impl Process {
                 scene.env.coverage.count("driver: warned of an unread failure");
                 Ok(())
             }
-            Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. } | Warning::Unreachable(_)) => {
+            Reply::Print { .. }
+            | Reply::Warn(Warning::OutputDropped { .. } | Warning::Unreachable(_) | Warning::Distrust(_)) => {
                 Ok(())
             }
             reply @ (Reply::Wanted(..)
