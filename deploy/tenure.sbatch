@@ -40,7 +40,7 @@ stop() {
         scancel --quiet --signal=INT "$SLURM_JOB_ID" || true
         sleep 1
     done
-    kill "$head" 2>/dev/null || true
+    kill "$head" 2>/dev/null && wait "$head" || true
     rm -rf "$scratch"
 }
 trap stop EXIT

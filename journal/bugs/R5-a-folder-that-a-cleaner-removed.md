@@ -1,4 +1,4 @@
-# R5: another user took the name of a folder that a cleaner had removed (open)
+# R5: another user took the name of a folder that a cleaner had removed
 
 Found by a tester, in the review of e9aff426. It is fixed, but for the case under "What is left".
 
@@ -91,3 +91,8 @@ Mended:
 
 Left: even a local `tenure.init()` fails if the temporary folder has mode 777, as an `emptyDir` of Kubernetes does, and a pod's user cannot
 change that (`containers_volume`). It also fails, unless `TENURE_TOKEN` is set, if a group can write to the home folder.
+
+## Outcome
+
+`TENURE_TRUST_LOCAL_USERS=1` now accepts a folder of root's that others can write, and the refusal names that variable. It is not the default, since a process cannot tell
+a container's volume from a shared machine's `/scratch` with the same mode.

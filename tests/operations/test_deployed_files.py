@@ -58,3 +58,9 @@ def test_a_head_under_its_systemd_unit_can_write_a_history_folder(sandboxed):
 @pytest.mark.privileged
 def test_control_a_head_outside_its_systemd_unit_can_write_a_history_folder(sandboxed):
     sandboxed(record_a_job, False)
+
+
+def test_a_driver_starts_in_a_pod_beside_a_service_called_tenure():
+    os.environ["TENURE_PORT"] = "tcp://10.96.0.7:7411"
+    tenure.init(num_cpus=1)
+    assert tenure.get(tenure.remote(int).remote()) == 0

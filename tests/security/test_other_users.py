@@ -154,6 +154,9 @@ def test_a_program_runs_where_the_temporary_folder_is_a_containers_volume(tmp_pa
     environment = os.environ | {"TMPDIR": str(make(tmp_path / "volume", mode=mode))}
     done = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, timeout=60)
     assert done.stdout == b"5\n", done.stderr
+    environment["TENURE_TRUST_LOCAL_USERS"] = ""
+    done = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, timeout=60)
+    assert b"set TENURE_TRUST_LOCAL_USERS=1" in done.stderr
 
 
 @pytest.mark.parametrize(
@@ -180,13 +183,3 @@ def test_files_of_jobs_that_have_ended_make_way_in_a_full_nodes_memory(site, mem
         driver.finish()
         assert site.watch(lambda worker=worker: not os.path.exists(f"/proc/{worker}"), 30)
     assert answers == [0, 1, 2], driver.output()[-500:]
-
-
-OPEN_CASES = {
-    "test_a_program_runs_where_the_temporary_folder_is_a_containers_volume[volume]": "R5",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_program_runs_where_the_temporary_folder_is_a_containers_volume": "chmod +t",
-}

@@ -331,7 +331,7 @@ pub(crate) struct Node {
     #[command(flatten)]
     pub(crate) preload: Preload,
     /// How long to drain after SIGTERM. A second signal, or Ctrl-C, stops the node at once
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds)]
+    #[arg(long, value_name = "SECONDS", env = "TENURE_DRAIN_TIMEOUT", default_value = "30", value_parser = seconds)]
     pub(crate) drain_timeout: Duration,
 }
 

@@ -74,6 +74,11 @@ pub(crate) fn node(
     if credentials.identity().is_some() && rustix::process::geteuid().is_root() {
         warn!("this node runs as root, so its tasks can take its key; run it as another user");
     }
+    if arguments.cpus.is_none() && std::env::var_os("KUBERNETES_SERVICE_HOST").is_some() {
+        warn!(
+            "a pod cannot see its CPU request, so this node offers its limit, or else the whole machine; give --cpus"
+        );
+    }
     check_modules(&interpreter, &arguments.preload.modules)?;
     let mut signals = prepare(&credentials)?;
     // The end of a login session sends this along with SIGTERM, so it too starts a drain and is no second signal.

@@ -102,7 +102,7 @@ impl Folder {
     pub fn protect_code(&mut self) -> io::Result<()> {
         let Err(why) = Trusted::make_closed_folder(&self.path) else { return Ok(()) };
         self.for_code = places::on_disk().find_map(|root| Self::under(&root, self.node).ok().map(Box::new));
-        if self.for_code.is_some() || places::may_be_shared() { Ok(()) } else { Err(why) }
+        if self.for_code.is_some() || tenure_store::trusts_local_users() { Ok(()) } else { Err(why) }
     }
 
     /// Lets [`heads_of_drivers`] find the head that runs in this process.

@@ -7,12 +7,18 @@ use tenure_core::MemoryReading;
 
 use crate::control_groups::{MOUNT, memberships, own_group};
 
+/// If the kernel would kill the node along with a greedy task, this much more of each limit counts as used. The node
+/// then acts at 80% of it, and not at 95%.
+const GROUP_KILL_MARGIN_PERCENT: u64 = 15;
+
 #[derive(Debug)]
 pub struct Memory {
     /// Those with a limit.
     groups: Vec<Group>,
     /// The file that counts the kernel's kills, in the smallest group around this process that has one.
     kills: PathBuf,
+    /// When a limit is reached, the kernel kills every process of the group, as Kubernetes has it do.
+    pub is_killed_whole: bool,
 }
 
 /// A control group.
@@ -60,8 +66,10 @@ impl Memory {
     fn within(mount: &Path, memberships: &str, machine_bytes: u64) -> Self {
         let mut groups = enclosing_groups(mount, memberships);
         let kills = groups.iter().map(|group| group.path.join(group.layout.kills)).find(|path| path.exists());
+        let is_set = |path| fs::read_to_string(path).is_ok_and(|it| it.trim() == "1");
+        let is_killed_whole = groups.iter().any(|group| is_set(group.path.join("memory.oom.group")));
         groups.retain(|group| group.read().is_some_and(|reading| reading.total_bytes < machine_bytes));
-        Self { groups, kills: kills.unwrap_or_else(|| "/proc/vmstat".into()) }
+        Self { groups, kills: kills.unwrap_or_else(|| "/proc/vmstat".into()), is_killed_whole }
     }
 
     /// How many processes the kernel has killed here for lack of memory.
@@ -71,7 +79,15 @@ impl Memory {
 
     /// One reading for the machine, and one for each limit within it.
     pub fn readings(&self) -> Vec<MemoryReading> {
-        machine().into_iter().chain(self.groups.iter().filter_map(Group::read)).collect()
+        machine().into_iter().chain(self.readings_of_groups()).collect()
+    }
+
+    fn readings_of_groups(&self) -> impl Iterator<Item = MemoryReading> {
+        let margin_percent = if self.is_killed_whole { GROUP_KILL_MARGIN_PERCENT } else { 0 };
+        self.groups.iter().filter_map(Group::read).map(move |it| MemoryReading {
+            available_bytes: it.available_bytes.saturating_sub(it.total_bytes / 100 * margin_percent),
+            ..it
+        })
     }
 
     /// The tightest limit.
@@ -171,7 +187,20 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        Memory::within(mount.path(), memberships, 1 << 40).groups.iter().filter_map(Group::read).collect()
+        Memory::within(mount.path(), memberships, 1 << 40).readings_of_groups().collect()
+    }
+
+    #[test]
+    fn a_group_that_the_kernel_would_kill_whole_is_given_a_margin() {
+        for (is_whole, available_bytes) in [("0\n", 400), ("1\n", 250)] {
+            let files = [
+                ("memory.oom.group", is_whole),
+                ("memory.max", "1000"),
+                ("memory.current", "600"),
+                ("memory.stat", "anon 600"),
+            ];
+            assert_eq!(readings("0::/\n", &files), [MemoryReading { total_bytes: 1000, available_bytes }]);
+        }
     }
 
     #[test]

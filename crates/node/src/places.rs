@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{Access, StatVfsMountFlags, access, statfs, statvfs};
 use rustix::process::geteuid;
-use tenure_store::Trusted;
+use tenure_store::{Trusted, trusts_local_users};
 
 /// NFS, SMB, CIFS, FUSE, Lustre, GPFS, Ceph, BeeGFS and AFS, as `statfs` names them.
 const NETWORK_MAGICS: [u32; 9] = [
@@ -20,25 +20,21 @@ const NETWORK_MAGICS: [u32; 9] = [
     0x5346_414f,
 ];
 
-/// The operator has said that every user of this machine is trusted, as in a container.
-pub fn may_be_shared() -> bool {
-    env::var_os("TENURE_TRUST_LOCAL_USERS").is_some_and(|it| it == "1")
-}
-
 /// For a node whose own folder is below a shared one, the best first.
 pub fn on_disk() -> impl Iterator<Item = PathBuf> {
     let home = variable("HOME").filter(|it| it.is_dir()).map(|it| it.join(".cache"));
     let named = [variable("XDG_CACHE_HOME"), home, variable("XDG_RUNTIME_DIR")].into_iter().flatten();
     let usual = ["/var/cache".into(), users_runtime_folder()]
         .into_iter()
-        .filter(|it| it.is_dir() && !may_be_shared());
+        .filter(|it| it.is_dir() && !trusts_local_users());
     named.chain(usual).map(|it| it.join("tenure")).filter(|root| suits_code(root))
 }
 
 /// For code that the disk does not take. The last resort is root's, so another user's tasks then move to another node.
 pub fn in_memory() -> PathBuf {
     let suits = |it: &PathBuf| {
-        access(it, Access::WRITE_OK).is_ok() && (may_be_shared() || Trusted::make_closed_folder(it).is_ok())
+        access(it, Access::WRITE_OK).is_ok()
+            && (trusts_local_users() || Trusted::make_closed_folder(it).is_ok())
     };
     let places = [Some("/dev/shm".into()), variable("XDG_RUNTIME_DIR"), Some(users_runtime_folder())];
     places.into_iter().flatten().find(suits).unwrap_or_else(|| "/run".into())

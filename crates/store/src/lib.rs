@@ -34,7 +34,7 @@ pub use heap::trim_heap;
 pub use parity::Parity;
 pub use ring::Ring;
 pub use scheduling::{process_group, set_idle_class};
-pub use trusted::{Team, Trusted};
+pub use trusted::{Team, Trusted, trusts_local_users};
 pub use turnstile::Turnstile;
 pub use views::{PrivateMapping, UserView};
 pub use write_back::WriteBack;

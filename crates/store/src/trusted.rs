@@ -22,6 +22,11 @@ use rustix::process::geteuid;
 const MOST_LINKS: usize = 40;
 const PRIVATE_FILE: Mode = Mode::RUSR.union(Mode::WUSR);
 
+/// The operator has said that every user of this machine is trusted, as in a container.
+pub fn trusts_local_users() -> bool {
+    std::env::var_os("TENURE_TRUST_LOCAL_USERS").is_some_and(|it| it == "1")
+}
+
 /// Who does not count as another user, besides root and this process's own.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Team {
@@ -171,7 +176,10 @@ impl Trusted {
         } else if anybody_could_add_it && !status.is_dir() && status.nlink() > 1 {
             Err(self.refusal("it is a hard link, which another user could have made"))
         } else if status.is_dir() && !self.is_sticky() && self.is_writable_by_others() {
-            Err(self.refusal("other users can replace what is in it (see `chmod go-w`, or `chmod +t`)"))
+            // A container's volume is root's, so its user can change neither its mode nor its owner.
+            let why = "other users can replace what is in it (see `chmod go-w`, or `chmod +t`; in a container, \
+                       set TENURE_TRUST_LOCAL_USERS=1)";
+            if status.uid() == 0 && trusts_local_users() { Ok(()) } else { Err(self.refusal(why)) }
         } else if status.is_file() && self.is_writable_by_others() {
             Err(self.refusal("other users can write to it (see `chmod go-w`)"))
         } else {

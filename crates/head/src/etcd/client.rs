@@ -37,12 +37,26 @@ pub enum EtcdError {
          --etcd has its client URLs and that most of its members are up, or leave --etcd out for one head"
     )]
     Unreachable { url: String, error: ureq::Error },
-    #[error("etcd at {url} answers {answer:?}; it must be etcd 3.4 or later, with space and no passwords")]
+    #[error("etcd at {url} answers {answer:?}; {}", advice(answer))]
     Refused { url: String, answer: String },
     #[error("cannot use {}: {problem}; give a PEM file with {wanted}", path.display())]
     Pem { path: PathBuf, problem: String, wanted: &'static str },
     #[error("--etcd has an https URL; name the authority that signed its certificate with --etcd-ca")]
     NoAuthority,
+}
+
+/// The gateway is a client of its own member, and passes on that member's errors.
+fn advice(answer: &str) -> &'static str {
+    let has = |words: &[&str]| words.iter().any(|it| answer.contains(it));
+    if has(&["404", "Not Found"]) {
+        "its JSON gateway is off, or it is older than 3.4; with --config-file, add `enable-grpc-gateway: true`"
+    } else if has(&["CommonName", "user name", "permission denied"]) {
+        "its gateway cannot be used with etcd's own users, so run `etcdctl auth disable`, or use another etcd"
+    } else if has(&["connection closed", "connection error", "bad certificate", "SubConns", "transport"]) {
+        "its gateway cannot call its own member; with --client-cert-auth, etcd's own certificate needs the usage clientAuth"
+    } else {
+        "it must be etcd 3.4 or later, with space and no passwords"
+    }
 }
 
 pub(super) enum Condition {
@@ -277,4 +291,13 @@ mod tests {
             assert!(bad.parse::<Endpoints>().is_err(), "{bad:?}");
         }
     }
+}
+
+#[test]
+fn what_etcd_3_4_answers_when_its_gateway_fails_is_explained() {
+    assert!(advice("404 page not found").contains("enable-grpc-gateway"));
+    assert!(
+        advice(r#"{"error":"connection closed","message":"connection closed","code":14}"#)
+            .contains("clientAuth")
+    );
 }
