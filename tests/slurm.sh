@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Tries deploy/tenure.sbatch on a real Slurm, with two slurmd on this machine. Run it with `make test-slurm`.
+# Tries deploy/tenure.sbatch and deploy/pools.toml on a real Slurm, with two slurmd on this machine. Run it with `make test-slurm`.
 # It needs root and Debian's slurm-wlm. Its network, processes and files are its own, and all end with it.
 
 set -euo pipefail
 [[ ${1-} == --isolated ]] || exec unshare --net --uts --mount-proc --pid --kill-child bash "$0" --isolated
 
 script=$(<"$(dirname "$0")/../deploy/tenure.sbatch")
+pools=$(<"$(dirname "$0")/../deploy/pools.toml")
 mount -t tmpfs tmpfs /run
 mkdir -p /run/munge /run/site/{state,tmp}
 cd /run/site
@@ -86,3 +87,32 @@ try "A job that loses a node" COMPLETED 0 'lose_node; touch go'
 try "A job that loses its head" COMPLETED 0 'kill -KILL $(pgrep --full "tenure head"); touch go'
 try "A job that is cancelled" CANCELLED "" 'scancel $job'
 try "A job that runs out of time" TIMEOUT "" 'scontrol update job=$job EndTime=now+1seconds'
+
+# `tenure scale`, with the commands of deploy/pools.toml and machines of one CPU.
+sed -e '/^name = "slurm-gpu"/,$d' -e 's/32/1/g; s/160GiB/1MiB/; s/^max = 200/max = 4/; s/exit 120/exit 2/' <<<"$pools" | sed '$d' >pools.toml
+export TENURE_TOKEN=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n') TENURE_ADDRESS=10.0.0.1:7411
+tenure head --host 10.0.0.1 >job.log 2>&1 &
+tenure scale pools.toml --every 1 >>job.log 2>&1 &
+python - <<'END' || fail "A job that scales"
+import pathlib, time, tenure
+
+@tenure.remote
+def meet(number, runs):
+    with runs.open("a") as file:
+        print(number, file=file)
+    while len(runs.read_text().split()) < 4:
+        time.sleep(0.1)
+    return bytes(1 << 20)
+
+tenure.init()
+runs = pathlib.Path("runs").resolve()
+results = [meet.remote(number, runs) for number in range(6)]
+assert len(tenure.wait(results, num_returns=6, timeout=120, fetch_local=False)[0]) == 6
+for _ in range(600):
+    if not tenure.cluster_resources():
+        break
+    time.sleep(0.1)
+assert tenure.get(results) == [bytes(1 << 20)] * 6 and len(runs.read_text().split()) == 6
+END
+await '[[ -z $(squeue --noheader) ]]'
+echo "A job that scales: $(grep -c 'a node is dead' job.log) nodes came and went, and no task ran twice"

@@ -156,7 +156,7 @@ def test_a_program_runs_where_the_temporary_folder_is_a_containers_volume(tmp_pa
     assert done.stdout == b"5\n", done.stderr
     environment["TENURE_TRUST_LOCAL_USERS"] = ""
     done = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, timeout=60)
-    assert b"set TENURE_TRUST_LOCAL_USERS=1" in done.stderr
+    assert (b"set TENURE_TRUST_LOCAL_USERS=1" in done.stderr) == (mode == 0o777)
 
 
 @pytest.mark.parametrize(

@@ -68,6 +68,7 @@ def use(site, what, folder):
 @pytest.mark.parametrize("case", UNSAFE)
 def test_a_path_that_another_user_controls_is_refused_by_name(site, what, case):
     part = UNSAFE[case](shared_folder(site.root / "shared"))
+    del os.environ["TENURE_TRUST_LOCAL_USERS"]  # With it, a folder of root's may be open to others.
     assert f"{part} is not safe to use: " in (use(site, what, part) or "it started")
 
 

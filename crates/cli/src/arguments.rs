@@ -47,6 +47,8 @@ pub(crate) enum Command {
     Node(Node),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
     Drain(Drain),
+    /// Start the machines that waiting tasks lack, by the commands in a file of pools
+    Scale(Scale),
     /// Stop a job: its tasks and their processes end, and its driver gets JobKilledError
     Kill(Kill),
     /// Run a script on this machine, and list the declarations that its variables need
@@ -313,6 +315,12 @@ pub(crate) struct Node {
     /// This machine may be taken away at any time: its tasks hand the handles that they return to their callers
     #[arg(long)]
     pub(crate) spot: bool,
+    /// The pool of `tenure scale` that this machine belongs to
+    #[arg(long, value_name = "NAME", env = "TENURE_POOL", value_parser = crate::scale::check_name)]
+    pub(crate) pool: Option<String>,
+    /// Drain and exit after this long with no task, actor or submitted script [default: never]
+    #[arg(long, value_name = "SECONDS", value_parser = some_seconds)]
+    pub(crate) idle_exit: Option<Duration>,
     /// Where to spill results [default: a temporary folder]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
@@ -379,6 +387,20 @@ pub(crate) struct Drain {
 }
 
 #[derive(Debug, Args)]
+pub(crate) struct Scale {
+    /// A TOML file, which is read again each round
+    pub(crate) file: PathBuf,
+    /// The time between rounds
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = some_seconds)]
+    pub(crate) every: Duration,
+    /// Check the file and the pools' `count`, say what each lacks now, and start nothing
+    #[arg(long)]
+    pub(crate) dry_run: bool,
+    #[command(flatten)]
+    pub(crate) target: Target,
+}
+
+#[derive(Debug, Args)]
 pub(crate) struct Kill {
     /// Its name, or the start of its id
     pub(crate) job: String,
@@ -430,6 +452,11 @@ fn module(text: &str) -> Result<String, &'static str> {
 fn seconds(text: &str) -> Result<Duration, &'static str> {
     let span = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     span.ok_or("give a number of seconds, 0 or more")
+}
+
+fn some_seconds(text: &str) -> Result<Duration, &'static str> {
+    let span = seconds(text).ok().filter(|it| (0.1..=1e7).contains(&it.as_secs_f64()));
+    span.ok_or("give a number of seconds, from 0.1 to 10,000,000")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

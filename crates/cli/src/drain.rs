@@ -70,7 +70,7 @@ pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
 }
 
 /// Without this, a script would go on to switch off a machine that takes tasks, or is about to.
-fn ensure_host_is_empty(host: &str, Status { nodes, undescribed }: &Status) -> Result<()> {
+fn ensure_host_is_empty(host: &str, Status { nodes, undescribed, .. }: &Status) -> Result<()> {
     let of_host = || nodes.iter().filter(|node| node.hostname == host);
     for node in of_host().filter(|node| !node.has_driver) {
         ensure!(!node.alive, "node {} has started on {host} meanwhile; drain it too", node.id);

@@ -11,6 +11,7 @@ mod look;
 mod overnight;
 mod policy;
 mod release;
+mod scale;
 mod serve;
 
 use std::backtrace::Backtrace;
@@ -81,6 +82,7 @@ fn dispatch(
             overnight::hand_over(&interpreter, "tenure._adopt.command", &serde_json::json!(options))
         }
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
+        Command::Scale(options) => scale::run(options, credentials()?),
         Command::Kill(options) => kill::run(options, credentials()?),
         Command::Release(options) => release::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),

@@ -19,6 +19,7 @@ use tenure_node::{NodeOptions, RunningNode, StartError, Stopped};
 use tracing::{info, warn};
 
 use crate::arguments;
+use crate::scale::POOL_RESOURCE;
 
 const FEWEST_DESCRIPTORS: u64 = 256;
 /// Enough for the connections of a fleet of a thousand.
@@ -89,11 +90,13 @@ pub(crate) fn node(
     }
     let mut resources = arguments.resources.clone().unwrap_or_default();
     resources.extend(arguments.gpus.map(|count| (tenure_core::GPU.to_owned(), count.into())));
+    resources.extend(arguments.pool.as_ref().map(|name| (format!("{POOL_RESOURCE}{name}"), 1.0)));
     let options = || NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
         site: arguments.site.clone().unwrap_or_default(),
         is_spot: arguments.spot,
+        idle_exit: arguments.idle_exit,
         dir: arguments.dir.clone(),
         cpus: arguments.cpus,
         resources: resources.clone(),

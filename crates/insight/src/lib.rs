@@ -17,6 +17,7 @@
 
 mod agents;
 mod dashboard;
+mod demand;
 mod explain;
 mod history;
 mod http;
@@ -35,6 +36,7 @@ mod timeline;
 mod words;
 
 pub use dashboard::Dashboard;
+pub use demand::Demand;
 pub use explain::Explanation;
 pub use history::{Bill, Grouping, History, Ledger, Past, SECONDS_IN_AN_HOUR};
 pub use jobs::Jobs;

@@ -71,7 +71,9 @@ impl Metrics {
     /// The nodes and the running jobs, which only the head that leads knows. After an error nothing has been added.
     pub fn add_cluster(&mut self, survey: &Survey) -> Result<(), Error> {
         let records: Vec<(JobId, Record)> = survey.ask_ledger(ToLedger::Recent)?;
-        self.add_nodes(&survey.status().nodes);
+        let status = survey.status();
+        self.add_nodes(&status.nodes);
+        self.add_demand(&status.demand);
         let labelled = |(job, Record { id, name, user, account, .. }): (JobId, Record)| {
             // Prometheus has a label of its own called `job`.
             let labels = vec![("job_id", id), ("name", name), ("user", user), ("account", account)];
@@ -142,6 +144,24 @@ impl Metrics {
             (vec![("node", node.id.clone()), ("host", node.hostname.clone()), ("kind", kind.into())], node)
         });
         self.add_each(&OF_EACH_NODE, &Vec::from_iter(labelled));
+    }
+
+    fn add_demand(&mut self, demand: &[crate::Demand]) {
+        let mut totals = std::collections::BTreeMap::from([("CPU", 0.0)]);
+        for class in demand {
+            for (name, each) in
+                class.resources.iter().map(|(name, it)| (&**name, it)).chain([("CPU", &class.cpus)])
+            {
+                *totals.entry(name).or_default() +=
+                    class.tasks as f64 * each.0 as f64 / tenure_core::UNIT as f64;
+            }
+        }
+        let samples = totals.into_iter().map(|(name, total)| (vec![("resource", name.into())], total));
+        self.add(
+            "demand",
+            "What the tasks that wait for room need in all, within their accounts' caps.",
+            samples,
+        );
     }
 
     fn add_each<Of>(&mut self, metrics: &[Metric<Of>], subjects: &[(Labels, &Of)]) {

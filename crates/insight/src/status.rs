@@ -10,6 +10,7 @@ use serde::Serialize;
 use tenure_core::{Exclusion, Member, NodeId, Peer, Remains, Resources, Symptom, Usage, Verdict};
 use tenure_link::Roster;
 
+use crate::demand::{self, Demand};
 use crate::explain;
 use crate::words::{self, Amount, table};
 
@@ -19,6 +20,7 @@ const HEADINGS: [&str; 9] =
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
+    pub demand: Vec<Demand>,
     /// The members that this head has only heard of from others, and that may be running.
     #[serde(skip)]
     pub undescribed: Vec<Peer>,
@@ -90,7 +92,7 @@ impl From<Roster> for Status {
             status.excluded.extend(by_node.remove(&status.node).unwrap_or_default().into_values());
         }
         let undescribed = roster.iter().filter(|(it, _)| it.profile.is_none()).map(|(it, _)| it.peer);
-        Self { nodes, undescribed: undescribed.collect() }
+        Self { nodes, demand: Demand::of(&roster), undescribed: undescribed.collect() }
     }
 }
 
@@ -121,6 +123,10 @@ pub fn why_excluded(Exclusion { task, symptom, .. }: &Exclusion) -> String {
 }
 
 impl NodeStatus {
+    pub fn offer(&self) -> Resources {
+        demand::resources(self.cpus, &self.resources)
+    }
+
     /// Every job ends, so that is no death. A driver that has gone silent is one.
     fn is_ended_driver(&self) -> bool {
         self.has_driver && self.verdict == Some(Verdict::Gone)

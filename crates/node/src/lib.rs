@@ -18,6 +18,7 @@ mod driver;
 mod error;
 mod folder;
 mod gpus;
+mod idleness;
 mod job_reports;
 mod logs;
 mod lull;

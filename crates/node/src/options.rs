@@ -33,6 +33,8 @@ pub struct NodeOptions {
     pub site: String,
     /// Its machine may be taken away at any time.
     pub is_spot: bool,
+    /// It drains once it has had no work for this long.
+    pub idle_exit: Option<Duration>,
     /// By default a new folder in the temporary one.
     pub dir: Option<PathBuf>,
     /// By default as many as this process may use. A node with none, and no other resources, runs no tasks.
@@ -71,6 +73,7 @@ impl NodeOptions {
             port: 0,
             site: String::new(),
             is_spot: false,
+            idle_exit: None,
             dir: None,
             cpus: None,
             resources: BTreeMap::new(),

@@ -450,6 +450,10 @@ impl Liveness {
         self.lives.get(&node).and_then(|life| life.usage.clone()).unwrap_or_default()
     }
 
+    pub fn backlogs(&self, node: NodeId) -> &[crate::Backlog] {
+        self.lives.get(&node).and_then(|life| life.usage.as_ref()).map_or(&[], |usage| &usage.backlogs)
+    }
+
     pub fn dead_owners(&self, node: NodeId) -> impl Iterator<Item = OwnerId> {
         let usage = self.lives.get(&node).and_then(|life| life.usage.as_ref());
         usage.into_iter().flat_map(|it| &it.dead_owners).map(move |&process| OwnerId { node, process })

@@ -25,8 +25,9 @@ use crate::membership::changelog::Position;
 use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
-    Accounts, CapUse, ConnectionId, FromHead, Hello, Horizon, Incarnation, JobId, Map, Member, NodeId, Peer,
-    Relay, Remains, RosterRecord, RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
+    Accounts, Backlog, CapUse, ConnectionId, FromHead, Hello, Horizon, Incarnation, JobId, Map, Member,
+    NodeId, Peer, Relay, Remains, RosterRecord, RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict,
+    Violation, WaitReason,
 };
 use bulletin::Bulletin;
 use feeds::{Feeds, Group, Holding, Turn, Unrecognised};
@@ -643,7 +644,16 @@ impl Head {
         if self.stage == Stage::Gathering && can_wait && !has_gathered() {
             return;
         }
-        let standings = self.allocator.standings();
+        let mut standings = self.allocator.standings();
+        // The allocator hears only of the tasks that some node could start.
+        let backlogs =
+            self.roster.live_peers().flat_map(|peer| self.liveness.backlogs(peer.incarnation.node));
+        for Backlog { job, needs, .. } in backlogs.filter(|it| it.cannot_start) {
+            standings.entry(*job).and_modify(|it| {
+                let is_over_cap = it.cap.is_some_and(|cap| needs.cpu > cap);
+                it.waiting = Some(if is_over_cap { WaitReason::AccountCap } else { WaitReason::NoNodeFits });
+            });
+        }
         let standing = |line: &Member| standings.get(&JobId::of_driver(line.peer.incarnation.node)).cloned();
         for connection in std::mem::take(&mut self.asking).into_keys() {
             let listed =

@@ -171,6 +171,11 @@ impl Ready {
         }
     }
 
+    /// One task of each class that is parked, and how many there are.
+    pub fn parked(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
+        self.parked.values().filter_map(|it| Some((&it.tasks.last()?.template, it.tasks.len())))
+    }
+
     /// A cap may have been raised.
     pub fn unpark_all(&mut self) {
         std::mem::take(&mut self.parked)

@@ -121,6 +121,17 @@ impl Share {
 }
 
 impl Queue {
+    pub fn backlogs(&self) -> impl Iterator<Item = crate::Backlog> {
+        let lines =
+            self.jobs.iter().flat_map(|(&job, share)| share.lines.iter().map(move |line| (job, line)));
+        lines.map(|(job, (needs, line))| crate::Backlog {
+            job,
+            needs: needs.clone(),
+            tasks: line.len() as u64,
+            cannot_start: false,
+        })
+    }
+
     pub fn push(&mut self, place: Place, template: &Template, now: Time) {
         let floor = self.floor(self.accounts.priority_of(&template.job));
         let share = self.share(&template.job, now);

@@ -57,6 +57,30 @@ pub struct DemandReport {
     pub previous: Vec<NodeId>,
 }
 
+/// So many tasks of a job, with about these needs, have their inputs and could start on a new node. Only people and
+/// `tenure scale` read it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Backlog {
+    pub job: JobId,
+    pub needs: Resources,
+    pub tasks: u64,
+    /// No live node fits them, or each alone is over its account's cap.
+    pub cannot_start: bool,
+}
+
+impl Backlog {
+    /// A heartbeat has this many at most.
+    const REPORTED: usize = 16;
+
+    /// Those that cannot start come first, since the others will shrink by themselves.
+    pub(crate) fn most_pressing(all: impl Iterator<Item = Self>) -> Vec<Self> {
+        let mut all = Vec::from_iter(all.filter(|it| it.tasks > 0));
+        all.sort_by_key(|it| std::cmp::Reverse((it.cannot_start, it.tasks)));
+        all.truncate(Self::REPORTED);
+        all
+    }
+}
+
 /// What the allocator needs to know of a [`Job`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claimant {
@@ -123,6 +147,8 @@ pub struct JobStanding {
     /// Its fair share, which is never more than it wants.
     pub entitled: u64,
     pub wanted: u64,
+    /// Its account's.
+    pub cap: Option<u64>,
     /// `None` unless its tasks have been waiting for a second or more.
     pub waiting: Option<WaitReason>,
 }
@@ -134,6 +160,7 @@ pub enum WaitReason {
     FairShare,
     LongTasks,
     ClusterFull,
+    NoNodeFits,
 }
 
 impl fmt::Display for WaitReason {
@@ -144,6 +171,7 @@ impl fmt::Display for WaitReason {
             Self::FairShare => "it has its fair share",
             Self::LongTasks => "behind other jobs' long tasks",
             Self::ClusterFull => "the nodes that fit its tasks are full",
+            Self::NoNodeFits => "no live node fits some of its tasks",
         })
     }
 }

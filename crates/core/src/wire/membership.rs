@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Accounts, Advice, CapUse, DemandReport, Exclusion, FromLedger, Incarnation, JobId, JobStanding, Moment,
-    NodeId, OwnerId, Platform, ProcessId, Resources, TermId, ToLedger,
+    Accounts, Advice, Backlog, CapUse, DemandReport, Exclusion, FromLedger, Incarnation, JobId, JobStanding,
+    Moment, NodeId, OwnerId, Platform, ProcessId, Resources, TermId, ToLedger,
 };
 
 /// An incarnation, and how to reach it.
@@ -214,6 +214,8 @@ pub struct Usage {
     pub standing: Option<Box<JobStanding>>,
     pub workers: u32,
     pub attempts_queued: u32,
+    /// The tasks that wait here for room, whether at their owners or in the runner's queue.
+    pub backlogs: Vec<Backlog>,
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
     pub tasks_finished_total: u64,
     pub tasks_rebuilt_total: u64,

@@ -120,6 +120,7 @@ impl Node {
                 Notice::RelaysWanted | Notice::TunnelWanted(..) | Notice::CalledBack(_) => {}
                 Notice::Fatal(error) => panic!("{error}"),
                 Notice::Inquiry(inquiry, _) => panic!("nobody asked {inquiry:?}"),
+                Notice::Distrust(_) => {}
             }
         }
     }

@@ -49,7 +49,10 @@ impl Allocator {
                     terms.priority,
                     is_waiting.then_some(reason),
                 );
-                standings.insert(job, JobStanding { account, priority, cpu, entitled, wanted, waiting });
+                standings.insert(
+                    job,
+                    JobStanding { account, priority, cpu, entitled, wanted, cap: terms.cap, waiting },
+                );
             }
             left -= taken;
         }
