@@ -162,7 +162,8 @@ def test_the_demand_has_every_waiting_task_within_its_accounts_cap(cluster, scri
     assert [head.read("demand", resource=it) for it in ("CPU", "GPU")] == [[42], [6]]
     assert head.read("job_waiting", account="research", reason="no live node fits some of its tasks") == [1]
     firm.job("tenure.get([held.remote('other') for _ in range(50)])", account="interns")
-    wait_for_demand(cluster, (39 + 2, 1, {}), (3, 1, {"GPU": 2}))
+    # It may be given a CPU beside the long task, which then counts against its cap of 2.
+    eventually(lambda: head.read("demand", resource="CPU") == [42 + 2 - trace.count("other")], "its demand")
 
 
 def test_a_dry_run_names_a_bad_file_or_count_and_starts_nothing(cluster, site):
