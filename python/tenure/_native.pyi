@@ -31,6 +31,7 @@ __all__ = [
     "Outline",
     "Parts",
     "Sharing",
+    "Shortcuts",
     "Signs",
     "StreamReader",
     "Template",
@@ -209,6 +210,32 @@ class Sharing:
         should_stop: Callable[[], bool] | None,
         between: tuple[Signs, Callable[[], bool]] | None = None,
     ) -> bool: ...
+
+@final
+class Shortcuts:
+    def __new__(cls) -> Shortcuts: ...
+    @staticmethod
+    def suit(arguments: Sequence[object]) -> bool: ...
+    def add(
+        self,
+        client: Client,
+        template: Template | MethodTemplate,
+        call: tuple[tuple[object, ...], dict[str, object]],
+        records: tuple[dict[int, Any], dict[int, Any], int],
+        output_record: object,
+        signs: Signs,
+    ) -> None: ...
+    def take(
+        self,
+        client: Client | None,
+        template: Template | MethodTemplate,
+        args: tuple[object, ...],
+        kwargs: dict[str, object],
+        life: ObjectRef[None] | None = None,
+        /,
+    ) -> Any: ...
+    def is_another_due(self) -> bool: ...
+    def clear(self) -> None: ...
 
 @final
 class Signs:

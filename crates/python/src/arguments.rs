@@ -99,8 +99,8 @@ pub fn encode(
     let carried = handle::live(&mentions).collect();
     let checkpoint = CHECKPOINT_OF_THREAD.get().max(CHECKPOINT_OF_TASK.load(Relaxed));
     let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()?, checkpoint };
-    let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
-    Ok(Encoded { args: args.into(), inputs, carried, recipes, handles })
+    let args = postcard::to_extend(&arguments, SmallVec::<[u8; 128]>::new()).expect("it takes any arguments");
+    Ok(Encoded { args: args[..].into(), inputs, carried, recipes, handles })
 }
 
 pub struct Decoded<'py> {

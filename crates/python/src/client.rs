@@ -89,7 +89,7 @@ impl Client {
         Ok(session)
     }
 
-    fn open_session(&self) -> PyResult<&Session> {
+    pub fn open_session(&self) -> PyResult<&Session> {
         self.session.channel.check_open().map(|()| &self.session)
     }
 }
@@ -398,7 +398,7 @@ impl Client {
         is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         template
-            .submit(self.open_session()?, &self.activity, args, kwargs, is_current)
+            .submit(self.open_session()?, &self.activity, args, kwargs, || is_current.call0()?.is_truthy())
             .inspect_err(doubt::note_error)
     }
 

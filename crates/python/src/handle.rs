@@ -59,6 +59,11 @@ impl ObjectRef {
         OwnerId { node: self.node, process: self.process }.result(self.seq)
     }
 
+    /// What `hash` gives, which is never -1.
+    pub fn python_hash(&self) -> isize {
+        Some(FxBuildHasher.hash_one(self.id()) as isize).filter(|&it| it != -1).unwrap_or(-2)
+    }
+
     /// Whether it is dead only because its owner did not answer when its name was loaded.
     pub fn is_unanswered(&self) -> bool {
         self.why_dead == Some(Refusal::Unanswered)
@@ -145,8 +150,9 @@ impl ObjectRef {
         format!("ObjectRef({})", self.shown_id(py))
     }
 
-    fn __hash__(&self, py: Python<'_>) -> u64 {
-        FxBuildHasher.hash_one(self.shown_id(py))
+    fn __hash__(&self, py: Python<'_>) -> isize {
+        doubt::note_id(py);
+        self.python_hash()
     }
 
     fn __richcmp__(&self, other: &Self, operator: CompareOp, py: Python<'_>) -> bool {
@@ -172,7 +178,7 @@ impl ObjectRef {
         {
             client.get().session.make_known(py, self.id())?;
             py.import("tenure._script_globals.manifest")?
-                .call_method1("note_escape", ([self.__hash__(py).cast_signed()],))?;
+                .call_method1("note_escape", ([self.__hash__(py)],))?;
         }
         Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary(py)),)))
     }

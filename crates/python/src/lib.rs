@@ -40,6 +40,7 @@ mod reads;
 mod resources;
 mod roster;
 mod session;
+mod shortcuts;
 mod signs;
 mod sites;
 mod streams;
@@ -85,6 +86,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
     module.add_function(wrap_pyfunction!(observed::observe_cache, module)?)?;
+    module.add_class::<shortcuts::Shortcuts>()?;
     module.add_class::<signs::Signs>()?;
     module.add_class::<twister::Twister>()?;
     module.add_class::<graph::Encoder>()?;

@@ -2,14 +2,15 @@
 //!
 //! A line is known by its code object and instruction, so a call costs a few look-ups and no text. The
 //! tables are bounded: beyond them a result is of no known site.
+#![allow(unsafe_code)]
 
 use std::cell::Cell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::{ffi, intern};
 use rustc_hash::FxHashMap;
 use tenure_core::{Request, Site, SiteId};
 
@@ -23,6 +24,11 @@ const NAMES_PER_PLACE: usize = 32;
 const OTHER_NAMES: &str = "(other tasks)";
 
 static GET_FRAME: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+
+unsafe extern "C" {
+    /// The stable ABI leaves it out, but every CPython has it.
+    fn PyFrame_GetLasti(frame: *mut ffi::PyFrameObject) -> std::ffi::c_int;
+}
 
 thread_local! {
     /// The site of the call that this thread is making on behalf of another.
@@ -58,8 +64,12 @@ impl Sites {
             return Ok(SiteId::default());
         };
         while !frame.is_none() {
-            let code = frame.getattr(intern!(py, "f_code"))?;
-            let key = (code.as_ptr() as usize, frame.getattr(intern!(py, "f_lasti"))?.extract()?);
+            // SAFETY: it is a frame, and the first function gives a new reference.
+            let (code, instruction) = unsafe {
+                let address = frame.as_ptr().cast();
+                (Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(address).cast()), PyFrame_GetLasti(address))
+            };
+            let key = (code.as_ptr() as usize, instruction);
             let found = self.0.lock().look_up(key, task, channel);
             match found {
                 Found::Site(id) => return Ok(id),

@@ -275,13 +275,13 @@ impl Template {
         activity: &Activity,
         args: &Bound<'py, PyTuple>,
         kwargs: &Bound<'py, PyDict>,
-        is_current: &Bound<'py, PyAny>,
+        is_current: impl FnOnce() -> PyResult<bool>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         session.channel.await_leave_to_submit(py)?;
         let mut is_outdated = false;
         let lineage = || {
-            is_outdated = !is_current.call0()?.is_truthy()?;
+            is_outdated = !is_current()?;
             Ok(if is_outdated { None } else { activity.next_child() })
         };
         let arguments::Encoded { args, mut inputs, mut carried, recipes, handles } =

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 from tenure._api.options import STREAMING, Options, whole_number, with_own_names
 from tenure._functions.sending import dump_function
 from tenure._interpreter import lazy_annotations, unsupported
-from tenure._native import MethodTemplate
+from tenure._native import MethodTemplate, Shortcuts
 
 F = TypeVar("F")
 
@@ -81,12 +81,13 @@ Parameters = list[tuple[str, int, bool]]
 class Method:
     """One method with one set of options. It is shared by all the handles of its class in a process."""
 
-    __slots__ = ("_parameters", "accepted_shapes", "label", "name", "options", "template")
+    __slots__ = ("_parameters", "accepted_shapes", "label", "name", "options", "shortcuts", "template")
 
     def __init__(self, label: str, name: str, parameters: Parameters | None, options: MethodOptions) -> None:
         self.label, self.name, self._parameters, self.options = label, name, parameters, options
         self.accepted_shapes: set[object] = set()
         self.template: MethodTemplate | None = None
+        self.shortcuts = Shortcuts()
 
     def with_options(self, options: MethodOptions) -> "Method":
         return self if options == self.options else _variant(self, options)

@@ -16,7 +16,7 @@ from typing import Any
 
 from tenure._inspection import reach
 from tenure._interpreter import expiry
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, Signs
 from tenure._script_globals import shared_parts
 from tenure._script_globals.variables import Variable, digest_of, name_of
 from tenure._values import classes
@@ -128,6 +128,9 @@ class _Unwatched(Version):
     def is_past(self) -> bool:
         return self._cls() is None or bool(self.changed_keys())
 
+    def note_signs(self, signs: Signs) -> None:
+        signs.add_call(False, self.is_past)
+
 
 def _checksums_of(cls: type) -> dict[str, int]:
     members = {name: it for name, it in vars(cls).copy().items() if name[:2] != "__" or callable(it)}
@@ -176,6 +179,10 @@ def earliest() -> frozenset[Version]:
 
 def count() -> int:
     return len(_earliest)
+
+
+def note_signs_of_count(signs: Signs) -> None:
+    signs.add_length(_earliest, count())
 
 
 def _current_of_a_class(cls: type) -> list[Version]:

@@ -63,7 +63,7 @@ impl MethodTemplate {
     }
 
     /// Calls it on the actor that has this life. Returns `None`, a handle or a list of them, as `num_returns` asks.
-    fn submit<'py>(
+    pub fn submit<'py>(
         &self,
         life: &ObjectRef,
         args: &Bound<'py, PyTuple>,

@@ -12,13 +12,14 @@ use tenure_core::{
     ActorId, ActorName, ActorReply, ActorRequest, Killing, NameHolder, NamedActor, Reply, Request, RequestId,
 };
 
+pub use self::calling::MethodTemplate;
 use crate::client::Client;
 use crate::doubt;
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_class::<calling::MethodTemplate>()?;
+    module.add_class::<MethodTemplate>()?;
     module.add_class::<serving::ActorServer>()?;
     module.add_class::<serving::IncomingCall>()?;
     module.add_function(wrap_pyfunction!(kill_actor, module)?)?;
