@@ -64,6 +64,8 @@ def memos_in(variables: Iterable[tuple[str, object]], is_job: Callable[[str], bo
         return of_classes[id(cls)]
 
     for name, value in variables:
+        if type(value) is FunctionType and not vars(value) and not shapes_in(value.__code__):
+            continue  # Most variables are such.
         for function, receiver in _methods_of(value, is_job, functions_of):
             for shape in shapes_in(function.__code__):
                 if (memo := _located(name, shape, function, receiver)) and memo.read() is not ABSENT:
@@ -98,12 +100,14 @@ def _functions_of_class(cls: type, is_job: Callable[[str], bool]) -> list[tuple[
 
 def _unwrapped(value: Any) -> list[FunctionType]:
     """With the functions that its decorators have wrapped."""
+    if type(value) is FunctionType and not vars(value):
+        return [value]
     found, inner = [], [value]
     for it in inner:
         if type(it) is FunctionType and it not in found:
             found.append(it)
             inner.append(vars(it).get("__wrapped__"))
-        elif any(type(it) is each for each in _WRAPPERS):
+        elif id(type(it)) in map(id, _WRAPPERS):
             inner.append(it.fget if type(it) is property else it.__wrapped__)
     return found
 

@@ -105,8 +105,10 @@ def is_definition(value: object) -> bool:
 
 def has_identity(value: object) -> bool:
     """False if any equal object would do as well, or if a pickle of it gives the reader's own anyway."""
+    if value is None or is_definition(value):
+        return False
     hash_ = modules.special_method(type(value), "__hash__")
-    if value is None or (hash_ is not None and hash_ is not vars(object)["__hash__"]) or is_definition(value):
+    if hash_ is not None and hash_ is not vars(object)["__hash__"]:
         return False
     return scope.module_of(type(value)) not in ("__future__", "logging", "typing") and not singletons.reduce(
         value

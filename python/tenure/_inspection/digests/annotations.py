@@ -29,7 +29,7 @@ def of(definition: Any, hold: Callable[[object], None]) -> tuple[object, ...]:
     if type(hints) is not dict:
         return ()
     hold(hints)
-    return tuple((name, _canonical(it)) for name, it in hints.copy().items())
+    return tuple([(name, _canonical(it)) for name, it in hints.copy().items()]) if hints else ()
 
 
 def _canonical(hint: Any) -> object:

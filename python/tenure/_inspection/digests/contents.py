@@ -230,9 +230,13 @@ class Contents:
         return None if name is None else ["name", *name]
 
     def _parts(self, obj: Any, hold: Hold, content: Content) -> list[object]:
+        if (kind := type(obj)) is FunctionType:
+            if names := definitions.looked_up_by(obj.__code__):
+                content.needs = frozenset(filter(self.scope.is_job, names))
+            return self._parts_of_definition(obj, hold)
         if (parts := self.encoder.parts_of_plain(self, obj, hold)) is not None:
             return parts
-        if (kind := type(obj)) is getattr(sys.modules.get("numpy"), "ndarray", None):
+        if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
             content.is_volatile = True
             flags = () if self.scope.is_for_calls else [obj.flags.writeable]  # A copy may have others.
             return ["array", *libraries.parts_of_array(obj), *flags]
@@ -243,8 +247,6 @@ class Contents:
             base = obj.owner.base
             self.has_met_results |= type(base.obj if type(base) is memoryview else base) is Buffer
             return ["memory"]
-        if kind is FunctionType and (names := definitions.looked_up_by(obj.__code__)):
-            content.needs = frozenset(filter(self.scope.is_job, names))
         if definitions.is_definition(kind):
             return self._parts_of_definition(obj, hold)
         if (parts := self._parts_of_immutable(obj, kind, content)) is not None:
@@ -298,7 +300,7 @@ class Contents:
         if issubclass(kind, type):
             return self._parts_of_class(definition, hold)
         hold(own)
-        attributes = _sorted_items(self.attributes_of_definition(definition))
+        attributes = _sorted_items(self.attributes_of_definition(definition)) if own else ()
         if issubclass(kind, ModuleType):
             return ["module", *attributes]
         parts = definitions.parts_of_function(definition, self.scope.is_job, hold)

@@ -36,6 +36,7 @@ BOOKKEEPING = frozenset(
 
 _DERIVED_FIELDS = {"__dict__", "__pointer_type__", "__signature__", "__weakref__"}
 _HEAP_TYPE = 1 << 9
+_WITH_NAMESPACES = type, ModuleType
 _DISPATCHER = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
 
 
@@ -46,15 +47,12 @@ def is_variable(name: object) -> bool:
 
 
 def is_definition(kind: type) -> bool:
-    return kind is FunctionType or kind is Cached or issubclass(kind, type | ModuleType)
+    return kind is FunctionType or kind is Cached or issubclass(kind, _WITH_NAMESPACES)
 
 
 def is_remote(kind: type) -> bool:
-    return module_of(kind).startswith("tenure.") and peek(kind, "__name__") in (
-        "ActorClass",
-        "RemoteFunction",
-        "TaskFunction",
-    )
+    is_named_so = peek(kind, "__name__") in ("ActorClass", "RemoteFunction", "TaskFunction")
+    return is_named_so and module_of(kind).startswith("tenure.")
 
 
 def is_dispatcher(function: FunctionType) -> bool:
@@ -65,7 +63,9 @@ def home_of(definition: Any) -> tuple[str, str] | None:
     """The module and the qualified name that it claims. A module's qualified name is empty."""
     module: object
     name: object
-    if issubclass(type(definition), ModuleType):
+    if type(definition) is FunctionType:
+        module, name = definition.__module__, definition.__qualname__
+    elif issubclass(type(definition), ModuleType):
         module, name = namespace_of(definition).get("__name__"), ""
     elif issubclass(type(definition), type):
         module, name = module_of(definition), peek(definition, "__qualname__")
@@ -146,9 +146,10 @@ def parts_of_function(
     if is_dispatcher(function):  # Its closure has a cache by class.
         return ["singledispatch", _registry_of(function)]
     # The methods of a class share one cell for `super()`, and their copies have one each.
-    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-    closure = [(*gc.get_referents(it), None)[0] if name == "__class__" else it for name, it in cells]
-    parts = ["function", function.__code__, function.__defaults__, function.__kwdefaults__, *closure]
+    parts: list[object] = ["function", code := function.__code__, function.__defaults__, function.__kwdefaults__]
+    if closure := function.__closure__:
+        cells = zip(code.co_freevars, closure, strict=True)
+        parts += ((*gc.get_referents(it), None)[0] if name == "__class__" else it for name, it in cells)
     namespace = function.__globals__
     name = str(namespace.get("__name__"))
     if is_job(name) and namespace_of(sys.modules.get(name)) is namespace:
@@ -156,7 +157,7 @@ def parts_of_function(
     if name == "__main__" or ("__package__" in namespace and not is_job(name)):
         return [*parts, name]  # A copy of the function has its own copy of these globals.
     hold(namespace)
-    return [*parts, tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace)]
+    return [*parts, tuple((it, namespace[it]) for it in _names_in(code) if it in namespace)]
 
 
 def _registry_of(dispatcher: Any) -> object:
@@ -171,7 +172,10 @@ def looked_up_by(code: CodeType) -> set[str]:
 
     With no module's name as a constant, it may compute that of any which the program has assigned to.
     """
-    found = set[str]().union(*(looked_up_by(it) for it in code.co_consts if type(it) is CodeType))
+    found: set[str] = set()
+    for constant in code.co_consts:
+        if type(constant) is CodeType:
+            found |= looked_up_by(constant)
     if "modules" not in code.co_names or "sys" not in code.co_names:
         return found
     named = {it for it in code.co_consts if type(it) is str and it in sys.modules}

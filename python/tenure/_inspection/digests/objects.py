@@ -8,6 +8,7 @@ import functools
 import sys
 import weakref
 from collections.abc import Collection, Iterable, Mapping
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure._inspection.digests import footprints, libraries, probes
@@ -103,7 +104,7 @@ class Objects:
 
     def read_other(self, node: Node, obj: object) -> Content:
         """The graph calls this for each object that it cannot read itself."""
-        if self._watches and footprints.may_have_one(type(obj)):
+        if self._watches and type(obj) is not FunctionType and footprints.may_have_one(type(obj)):
             self._add_footprint(node, obj)
         hold = functools.partial(self._parts.add, node) if self._watches else hold_nothing
         content = self.contents.of_node(obj, hold)
@@ -121,6 +122,8 @@ class Objects:
 
     def note_keys_and_caches(self, node: Node, obj: object) -> None:
         """The graph calls this for each object that may have any."""
+        if type(obj) is FunctionType:
+            return
         by_identity = (
             id(it)
             for it in with_parts_of_keys(_keys_of(obj))

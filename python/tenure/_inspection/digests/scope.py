@@ -6,6 +6,8 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 ABSENT = object()
+_OF_EVERY_CLASS = {name: it.__get__ for name, it in vars(type).items() if hasattr(it, "__get__")}
+_module_of, _attributes_of = _OF_EVERY_CLASS["__module__"], _OF_EVERY_CLASS["__dict__"]
 
 
 class Scope(NamedTuple):
@@ -81,13 +83,13 @@ def resolve(name: str, script: object = None) -> tuple[Any, str, Any]:
 
 def peek(cls: type, name: str) -> Any:
     """An attribute that every class has, such as `__mro__`. It does not call a hook of the metaclass."""
-    return type.__dict__[name].__get__(cls)
+    return _OF_EVERY_CLASS[name](cls)
 
 
 def module_of(cls: type) -> str:
     """A class that native code or `eval` has made may have none."""
     try:
-        return str(peek(cls, "__module__"))
+        return str(_module_of(cls))
     except AttributeError:
         return ""
 
@@ -96,7 +98,7 @@ def namespace_of(owner: Any) -> Mapping[str, Any]:
     """Like `vars`, but it calls no hook, which could load a lazy module or resolve a proxy."""
     try:
         if issubclass(type(owner), type):
-            return peek(owner, "__dict__")  # type: ignore[no-any-return]
+            return _attributes_of(owner)  # type: ignore[no-any-return]
         return object.__getattribute__(owner, "__dict__")  # type: ignore[no-any-return]
     except (AttributeError, TypeError):
         return {}

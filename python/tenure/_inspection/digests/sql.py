@@ -6,6 +6,7 @@ in any order. `layouts` lists the classes that are made from others.
 
 import enum
 import re
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from types import FunctionType
@@ -42,6 +43,8 @@ _ADDRESS = re.compile(r"(?<=%\()[0-9a-f]+")
 
 def applies_to(kind: type) -> bool:
     """Not to a model, whose instances are the job's own data."""
+    if "sqlalchemy" not in sys.modules:
+        return False
     bases = peek(kind, "__mro__")
     if "sqlalchemy" not in map(package_of, bases) or issubclass(kind, enum.Enum | int | type):
         return False

@@ -10,6 +10,8 @@ from tenure._inspection.digests.contents import Hold
 from tenure._inspection.digests.objects import Node, Objects
 from tenure._inspection.digests.scope import namespace_of, peek
 
+_NO_NEEDS = frozenset[str]()
+
 
 class Root(NamedTuple):
     """A variable, before its digest is known."""
@@ -53,8 +55,8 @@ class Search:
 
     def _roots_at(self, module: str, path: str, value: Any) -> Iterator[tuple[str, Root]]:
         is_home = definitions.is_definition(type(value)) and definitions.home_of(value) == (module, path)
-        is_local = self._scope.is_local(f"{module}.{path}")
-        compared, needs = value, frozenset[str]()
+        is_local = bool(self._scope.local) and self._scope.is_local(f"{module}.{path}")
+        compared, needs = value, _NO_NEEDS
         if is_home and issubclass(type(value), type) and (self._scope.sent or not is_local):
             yield from self._members(module, path, value)
             compared = type(value), peek(value, "__bases__")
@@ -65,9 +67,11 @@ class Search:
         if self._is_opaque(value):
             yield path, Root(value, None, id(value), needs)
             return
+        if is_home and compared is value:
+            yield path, Root(value, self._objects.add(value), 0, needs)
+            return
         content = self._objects.contents.of_parts([compared])
-        is_node = content.children or (is_home and compared is value)
-        node = self._objects.add(compared) if is_node else None
+        node = self._objects.add(compared) if content.children else None
         yield path, Root(value, node, content.label, needs | content.needs)
 
     def _members(self, module: str, path: str, cls: type) -> Iterator[tuple[str, Root]]:
