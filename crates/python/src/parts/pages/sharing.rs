@@ -20,6 +20,7 @@ const PRESENT: u64 = 1 << 63;
 const OF_A_FILE: u64 = 1 << 61;
 const EXCLUSIVE: u64 = 1 << 56;
 const ENTRIES_PER_READ: usize = 4096;
+const PAGE_NS: usize = 6;
 
 /// The keeper needs at most so much on either side of its stack pointer, and of the record of its thread.
 const NEEDED_BYTES: usize = 16 * PAGE_BYTES;
@@ -43,7 +44,10 @@ pub struct Sharing {
     /// A keeper ends when this closes, as it does when this process dies or runs another program.
     lifeline: (PipeReader, PipeWriter),
     keeper: Option<Keeper>,
-    resident_pages: usize,
+    /// What the last fork cost, or a guess before the first.
+    forking_ns: usize,
+    /// What it last cost to make huge pages, less what those could have saved since. A write splits one again.
+    debt_ns: usize,
 }
 
 /// It sends no signal when it ends, so the program's own `wait` does not see it.
@@ -64,17 +68,18 @@ impl Sharing {
             canary: Some(page..page + PAGE_BYTES).filter(stop_other_sharing)?,
             lifeline: io::pipe().ok()?,
             keeper: None,
-            resident_pages: resident_pages()?,
+            forking_ns: FORKING_NS + FORKING_NS_PER_PAGE * resident_pages()?,
+            debt_ns: 0,
         })
     }
 
     pub(super) fn costs(&self) -> Costs {
-        let protecting_ns = FORKING_NS + FORKING_NS_PER_PAGE * self.resident_pages;
-        Costs { page_ns: 6, fault_ns: 4000, protecting_ns }
+        Costs { page_ns: PAGE_NS, fault_ns: 4000, protecting_ns: self.forking_ns }
     }
 
     /// The pages that may have been written, and whether a fork may have hidden others since the last call.
     pub fn written(&mut self, watched: &Ranges) -> Option<(Ranges, bool)> {
+        self.debt_ns = self.debt_ns.saturating_sub(PAGE_NS * page_count(watched));
         let mut written = if self.keeper.is_some() { self.unshared(watched)? } else { Ranges::new() };
         // A huge page that no keeper shares may be written in place, and the kernel may then share its zeros.
         self.keeper.take_if(|it| !it.is_alive());
@@ -84,13 +89,20 @@ impl Sharing {
 
     /// Replaces the keeper. Which pages had been written is not known, since another thread may write meanwhile.
     pub fn protect(&mut self, watched: &Ranges, mappings: &Mappings) -> Option<()> {
-        (self.keeper, self.resident_pages) = (None, resident_pages()?);
+        self.keeper = None;
+        resident_pages()?;
+        let (start_ns, makes_huge_pages) = (cpu_time_ns(), self.debt_ns == 0);
         for mapping in mappings.private.iter().filter(|it| !overlapping(watched, it).is_empty()) {
-            self.make_huge_pages(mapping, watched);
+            if makes_huge_pages {
+                self.make_huge_pages(mapping, watched);
+            }
             stop_other_sharing(mapping).then_some(())?;
         }
+        let fork_ns = cpu_time_ns();
+        self.debt_ns += fork_ns - start_ns;
         self.has_forked(); // The canary must be present and writable.
         self.keeper = Some(Keeper::start(watched, mappings, self.lifeline.0.as_raw_fd())?);
+        self.forking_ns = FORKING_NS + cpu_time_ns() - fork_ns;
         // A sandbox may imitate the kernel, and count no faults or leave out the bits.
         let canary = vec![self.canary.clone()];
         (self.has_forked() && self.unshared(&canary)? == canary).then_some(())
@@ -265,6 +277,11 @@ fn advise(range: &Range<usize>, advice: libc::c_int) -> io::Result<()> {
     // SAFETY: this file gives no advice that changes the contents of memory.
     let result = unsafe { libc::madvise(ptr::without_provenance_mut(range.start), range.len(), advice) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+fn cpu_time_ns() -> usize {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    (time.tv_sec * 1_000_000_000 + time.tv_nsec) as usize
 }
 
 fn faults_of_this_thread() -> libc::c_long {
