@@ -176,7 +176,10 @@ class Outline:
 
 def is_smaller_than(value: object, count: int) -> bool: ...
 def objects_in(
-    values: Iterable[object], leaves: Container[int] | None, is_open: dict[type, bool], only: type | None
+    values: Iterable[object],
+    leaves: Container[int] | None,
+    is_open: dict[type, bool],
+    only: tuple[list[frozenset[int]], type | None] | None,
 ) -> dict[int, Any]: ...
 def outline_of(
     value: object, layout_of: Callable[[Any], object] | None, memo: dict[int, Any] | None

@@ -25,6 +25,9 @@ from tenure._values.stand_ins import Loads
 Mentions = dict[Place, bool]
 """The variables that some code mentions, each with whether any but a constructor does."""
 
+_MOST_SEARCHED_VARIABLES = 16
+"""With more, it is quicker to list a value's objects than to look for each in every variable."""
+
 
 class _Index:
     """The objects of one variable, which it does not keep alive. A later change may make it miss a part."""
@@ -69,7 +72,11 @@ def steps_for(
         return []
     roots, has_closures = [value, *held_by_code], FunctionType in map(type, definitions)
     walk = shared_parts.objects_of if has_closures else shared_parts.data_in
-    owners = _owners_of(walk(roots), sorted(mentions, key=lambda it: (mentions[it], it)))
+    places = sorted(mentions, key=lambda it: (mentions[it], it))
+    indexes = {it: _index_of(it) for it in places if not declarations.is_local(".".join(it))}
+    ids = [it.ids for it in indexes.values()]
+    is_quick = len(ids) <= _MOST_SEARCHED_VARIABLES and not has_closures
+    owners = _owners_of(shared_parts.data_among(roots, ids) if is_quick else walk(roots), indexes)
     outermost = [it for key, it in walk(roots, owners).items() if key in owners] if owners else []
     steps = []
     for part, place in ((it, owners[id(it)]) for it in outermost):
@@ -79,9 +86,8 @@ def steps_for(
     return steps
 
 
-def _owners_of(objects: reach.Objects, places: list[Place]) -> dict[int, Place]:
+def _owners_of(objects: reach.Objects, indexes: dict[Place, _Index]) -> dict[int, Place]:
     """By `id`, the last of these variables that has each object, or the memory under it."""
-    indexes = {it: _index_of(it) for it in places if not declarations.is_local(".".join(it))}
     has_arrays = any(it.has_arrays for it in indexes.values())
     arrays, owners = shared_parts.arrays_among(objects) if has_arrays else [], dict[int, Place]()
     for place, ids in ((place, it.ids) for place, it in indexes.items()):

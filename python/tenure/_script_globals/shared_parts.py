@@ -12,6 +12,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from types import FunctionType, MemberDescriptorType
 from typing import Any, Literal, NamedTuple
 
+from tenure import _native
 from tenure._inspection import reach
 from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.mapped_files import bounds_of
@@ -66,6 +67,12 @@ def objects_of(values: Iterable[object], leaves: Container[int] = ()) -> reach.O
 def data_in(values: Iterable[object], leaves: Container[int] = ()) -> reach.Objects:
     """As `objects_of`, but it enters no function."""
     return reach.objects_in(values, leaves, _OpenClasses())
+
+
+def data_among(values: Iterable[object], ids: list[frozenset[int]]) -> reach.Objects:
+    """Of `data_in`, only the arrays and the objects with these `id`s. To list the rest would take most of the time."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    return _native.objects_in(values, None, _OpenClasses(), (ids, array))
 
 
 def with_identity(objects: reach.Objects) -> reach.Objects:

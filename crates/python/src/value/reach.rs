@@ -1,7 +1,9 @@
 //! The walk over all that a value leads to. See `tenure._inspection.reach`.
 
 use pyo3::prelude::*;
-use pyo3::types::{PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyInt, PyList, PyString, PyType};
+use pyo3::types::{
+    PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PyString, PyType,
+};
 use rustc_hash::FxHashMap;
 
 use super::heap::{each_part, reference_count};
@@ -9,13 +11,13 @@ use super::heap::{each_part, reference_count};
 /// By `id` and level by level, the values and their parts, but for numbers and strings.
 ///
 /// It enters neither the `leaves`, nor the instances of a class for which `is_open` has `False`. With `only`, it
-/// returns just that class's instances.
+/// returns just the objects whose `id` is in one of those sets, and the instances of that class.
 #[pyfunction]
 pub fn objects_in<'py>(
     values: &Bound<'py, PyAny>,
     leaves: Option<&Bound<'py, PyAny>>,
     is_open: &Bound<'py, PyAny>,
-    only: Option<&Bound<'py, PyType>>,
+    only: Option<(Vec<Bound<'py, PyFrozenSet>>, Bound<'py, PyAny>)>,
 ) -> PyResult<Bound<'py, PyDict>> {
     let (found, mut seen, mut open_classes) =
         (PyDict::new(values.py()), FxHashMap::default(), FxHashMap::default());
@@ -31,7 +33,8 @@ pub fn objects_in<'py>(
             {
                 continue;
             }
-            if only.is_none_or(|it| it.is(&class)) {
+            let has_id = |ids: &Bound<'py, PyFrozenSet>| ids.contains(address).unwrap_or(true);
+            if only.as_ref().is_none_or(|(ids, kind)| kind.is(&class) || ids.iter().any(has_id)) {
                 found.set_item(address, &object)?;
             }
             let key = class.as_ptr().addr();

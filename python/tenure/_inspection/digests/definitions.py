@@ -146,7 +146,12 @@ def parts_of_function(
     if is_dispatcher(function):  # Its closure has a cache by class.
         return ["singledispatch", _registry_of(function)]
     # The methods of a class share one cell for `super()`, and their copies have one each.
-    parts: list[object] = ["function", code := function.__code__, function.__defaults__, function.__kwdefaults__]
+    parts: list[object] = [
+        "function",
+        code := function.__code__,
+        function.__defaults__,
+        function.__kwdefaults__,
+    ]
     if closure := function.__closure__:
         cells = zip(code.co_freevars, closure, strict=True)
         parts += ((*gc.get_referents(it), None)[0] if name == "__class__" else it for name, it in cells)

@@ -98,7 +98,9 @@ def _text_of(value: Any, name: str, path: str, contents: Contents) -> str:
     if kind is str or kind is bytes:
         value = contents.without_root(value) if kind is str else value
         text = repr(value[:_LONGEST_TEXT]) + "..." * (len(value) > _LONGEST_TEXT)
-        is_secret = _SECRET.search(name + path) or (kind is str and "@" in value[:1000] and "://" in value[:1000])
+        is_secret = _SECRET.search(name + path) or (
+            kind is str and "@" in value[:1000] and "://" in value[:1000]
+        )
         return f"a text of {_count(len(value), 'character')}" if is_secret else text
     if definitions.is_definition(kind):
         word = "module" if issubclass(kind, ModuleType) else "class" if issubclass(kind, type) else "function"
