@@ -1,9 +1,9 @@
-"""The CPU time that a call takes in its caller's thread and in its worker, with no state and beside large state.
+"""The CPU time that a call takes in its caller and in its worker, with no state and beside large state.
 
     python call_cost.py               # Each shape of call, and then each kind of state.
     python call_cost.py --container   # With userfaultfd forbidden by a filter, as Docker's default does.
 
-Each case runs in a process of its own, and checks every answer. A figure is the median of its rounds, in microseconds.
+Each case has its own process, and checks every answer. A figure is the median of its rounds, in microseconds.
 """
 
 import argparse

@@ -70,7 +70,7 @@ def data_in(values: Iterable[object], leaves: Container[int] = ()) -> reach.Obje
 
 
 def data_among(values: Iterable[object], ids: list[frozenset[int]]) -> reach.Objects:
-    """Of `data_in`, only the arrays and the objects with these `id`s. To list the rest would take most of the time."""
+    """Of `data_in`, only the arrays and the objects with these `id`s. To list the rest is slow."""
     array = getattr(sys.modules.get("numpy"), "ndarray", None)
     return _native.objects_in(values, None, _OpenClasses(), (ids, array))
 
