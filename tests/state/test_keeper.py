@@ -72,6 +72,20 @@ for holder, at in (table, 500_000), (rows[7000], 0):
 """)
 
 
+def test_a_write_is_seen_once_the_pages_have_been_made_huge(run):
+    run("""
+settle()
+first = keepers()
+while keepers() == first:
+    assert not any(parts.have_changed() for _ in range(2000))
+for holder, at in (table, 500_000), (rows[7000], 0), (rows[7001], 0), (table, 501_000):
+    holder[at] += 1
+    assert parts.have_changed()
+    holder[at] -= 1
+    assert not parts.have_changed()
+""")
+
+
 def test_a_killed_keeper_hides_no_write_and_is_replaced(run):
     run("""
 settle()

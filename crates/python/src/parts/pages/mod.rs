@@ -281,7 +281,9 @@ impl Tracker {
         if look.has_listed {
             return Some(());
         }
-        if self.spent_ns > self.protecting_ns() {
+        if self.spent_ns > self.protecting_ns()
+            || matches!(&self.source, Source::Sharing(it) if it.are_huge_pages_due())
+        {
             self.protect()?;
         }
         let (written, has_lost_track) = match &mut self.source {

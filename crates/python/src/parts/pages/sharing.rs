@@ -20,7 +20,6 @@ const PRESENT: u64 = 1 << 63;
 const OF_A_FILE: u64 = 1 << 61;
 const EXCLUSIVE: u64 = 1 << 56;
 const ENTRIES_PER_READ: usize = 4096;
-const PAGE_NS: usize = 6;
 
 /// The keeper needs at most so much on either side of its stack pointer, and of the record of its thread.
 const NEEDED_BYTES: usize = 16 * PAGE_BYTES;
@@ -32,6 +31,7 @@ const FORKING_NS: usize = 1_000_000;
 const FORKING_NS_PER_PAGE: usize = 200;
 /// The kernel describes a huge page about eight times as quickly as the small ones that it replaces.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+const LISTINGS_PER_HUGE_PAGES: usize = 10_000;
 const MADV_COLLAPSE: libc::c_int = 25;
 /// A fork holds up every thread that takes a page fault, so a larger process would miss heartbeats.
 const MOST_RESIDENT_PAGES: usize = (16 << 30) / PAGE_BYTES;
@@ -46,8 +46,8 @@ pub struct Sharing {
     keeper: Option<Keeper>,
     /// What the last fork cost, or a guess before the first.
     forking_ns: usize,
-    /// What it last cost to make huge pages, less what those could have saved since. A write splits one again.
-    debt_ns: usize,
+    /// Huge pages are made once this many listings have passed, since that may take 25 ms for each. A write splits one again.
+    listings_before_huge_pages: usize,
 }
 
 /// It sends no signal when it ends, so the program's own `wait` does not see it.
@@ -69,17 +69,17 @@ impl Sharing {
             lifeline: io::pipe().ok()?,
             keeper: None,
             forking_ns: FORKING_NS + FORKING_NS_PER_PAGE * resident_pages()?,
-            debt_ns: 0,
+            listings_before_huge_pages: LISTINGS_PER_HUGE_PAGES,
         })
     }
 
     pub(super) fn costs(&self) -> Costs {
-        Costs { page_ns: PAGE_NS, fault_ns: 4000, protecting_ns: self.forking_ns }
+        Costs { page_ns: 12, fault_ns: 4000, protecting_ns: self.forking_ns }
     }
 
     /// The pages that may have been written, and whether a fork may have hidden others since the last call.
     pub fn written(&mut self, watched: &Ranges) -> Option<(Ranges, bool)> {
-        self.debt_ns = self.debt_ns.saturating_sub(PAGE_NS * page_count(watched));
+        self.listings_before_huge_pages = self.listings_before_huge_pages.saturating_sub(1);
         let mut written = if self.keeper.is_some() { self.unshared(watched)? } else { Ranges::new() };
         // A huge page that no keeper shares may be written in place, and the kernel may then share its zeros.
         self.keeper.take_if(|it| !it.is_alive());
@@ -87,11 +87,19 @@ impl Sharing {
         Some((joined(written), self.has_forked()))
     }
 
+    /// They can be made only while there is no keeper, and so by `protect`.
+    pub fn are_huge_pages_due(&self) -> bool {
+        self.listings_before_huge_pages == 0
+    }
+
     /// Replaces the keeper. Which pages had been written is not known, since another thread may write meanwhile.
     pub fn protect(&mut self, watched: &Ranges, mappings: &Mappings) -> Option<()> {
         self.keeper = None;
         resident_pages()?;
-        let (start_ns, makes_huge_pages) = (cpu_time_ns(), self.debt_ns == 0);
+        let makes_huge_pages = self.are_huge_pages_due();
+        if makes_huge_pages {
+            self.listings_before_huge_pages = LISTINGS_PER_HUGE_PAGES;
+        }
         for mapping in mappings.private.iter().filter(|it| !overlapping(watched, it).is_empty()) {
             if makes_huge_pages {
                 self.make_huge_pages(mapping, watched);
@@ -99,7 +107,6 @@ impl Sharing {
             stop_other_sharing(mapping).then_some(())?;
         }
         let fork_ns = cpu_time_ns();
-        self.debt_ns += fork_ns - start_ns;
         self.has_forked(); // The canary must be present and writable.
         self.keeper = Some(Keeper::start(watched, mappings, self.lifeline.0.as_raw_fd())?);
         self.forking_ns = FORKING_NS + cpu_time_ns() - fork_ns;
