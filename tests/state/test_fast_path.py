@@ -2,12 +2,14 @@
 
 import collections
 import decimal
+import json
 import os
 import random
 import re
 import shutil
 import subprocess
 import sys
+import textwrap
 import threading
 import warnings
 
@@ -26,81 +28,85 @@ def one_worker():
     tenure.init(num_cpus=1, object_store_memory=256 * MIB)
 
 
-def count_frames(value, action=None):
-    """Between "start" and "stop" it counts the frames of all other code."""
+COUNTED = """
+import collections, json, os, subprocess, sys
+import numpy as np
+import tenure
+
+def work(value, action=None):
     if action == "start":
-        frames = []
-
         def note(frame, event, _):
-            if event == "call" and frame.f_globals is not globals():
-                frames.append(f"{frame.f_globals['__name__']}.{frame.f_code.co_qualname}")
-
-        note.frames = frames
+            if event == "call" and frame.f_globals["__name__"] != "__main__":
+                note.frames.append(f"{frame.f_globals['__name__']}.{frame.f_code.co_qualname}")
+        note.frames = []
         sys.setprofile(note)
     elif action == "stop":
         note = sys.getprofile()
         sys.setprofile(None)
-        return collections.Counter(note.frames)
-    elif action == "pid":
-        return os.getpid()
-    return value
+        return dict(collections.Counter(note.frames))
+    return os.getpid() if action == "pid" else value
 
-
-class Counted:
+class Actor:
     def call(self, value, action=None):
-        return count_frames(value, action)
+        return work(value, action)
+
+tenure.init(num_cpus=1, object_store_memory=100 << 20)
+call = tenure.remote(work).remote if sys.argv[1] == "task" else tenure.remote(Actor).remote().call.remote
+value = eval(sys.argv[2])
+tenure.get([call(value) for _ in range(70)])
+"""
+"""It is a script, since the counts depend on the modules that a worker has."""
 
 
-def remote_call(kind):
-    return (
-        tenure.remote(count_frames).remote if kind == "task" else tenure.remote(Counted).remote().call.remote
-    )
+def output_of(folder, ending, *arguments):
+    (folder / "counted.py").write_text(COUNTED + textwrap.dedent(ending))
+    command = [sys.executable, "counted.py", *arguments]
+    return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
 def for_each_call(counts, call_count):
     """It leaves out what happens only now and then."""
-    return {name: round(count / call_count) for name, count in counts.items() if count > call_count / 2}
+    return sum(round(it / call_count) for it in counts.values() if it > call_count / 2)
 
 
 @pytest.mark.parametrize(
     ("kind", "argument", "most"),
     [
-        ("task", lambda: 1, 0),
-        ("task", lambda: tenure.put(np.arange(1000.0)), 0),
-        ("task", lambda: np.arange(1000.0), 1),
-        ("task", lambda: (1, {"rate": 0.5}), 0),
-        ("actor", lambda: 1, 5),
+        ("task", "1", 0),
+        ("task", "(1, {'rate': 0.5})", 0),
+        ("task", "tenure.put(np.arange(1000.0))", 0),
+        ("task", "np.arange(1000.0)", 1),
+        ("actor", "1", 5),
     ],
-    ids=["task", "task with a stored array", "task with an array", "task with a tuple", "actor"],
 )
-def test_the_python_frames_of_an_empty_call_are_counted(one_worker, kind, argument, most):
-    call, value = remote_call(kind), argument()
-    tenure.get([call(value) for _ in range(WARM_UP)])
-    calls = [call(0, "start"), *(call(value) for _ in range(1000)), call(0, "stop")]
-    # A slow machine has time for more of the worker's periodic work, such as its search for finalizers.
-    frames = {name: it for name, it in tenure.get(calls)[-1].items() if "._worker." not in name}
-    assert sum(for_each_call(frames, 1000).values()) <= most, str(frames)
+def test_the_python_frames_of_an_empty_call_are_counted(tmp_path, kind, argument, most):
+    ending = """
+        calls = [call(0, "start"), *(call(value) for _ in range(1000)), call(0, "stop")]
+        print(json.dumps(tenure.get(calls)[-1]))
+        """
+    frames = json.loads(output_of(tmp_path, ending, kind, argument))
+    assert for_each_call(frames, 1000) <= most, str(frames)
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace.")
-@pytest.mark.parametrize(("kind", "most"), [("task", 7), ("actor", 3)])
-def test_the_system_calls_and_messages_of_an_empty_call_are_counted(one_worker, tmp_path, kind, most):
-    call = remote_call(kind)
-    tenure.get([call(1) for _ in range(WARM_UP)])
-    command = ["strace", "-o", tmp_path / "log", "-xx", "-s999", "-p", str(tenure.get(call(0, "pid")))]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
-        if "attached" not in tracer.stderr.readline():
-            pytest.skip("This machine lets no process trace another.")
-        for _ in range(200):  # One at a time, so that each message goes through the socket.
-            assert tenure.get(call(1)) == 1
-        tracer.terminate()
+@pytest.mark.parametrize(("kind", "most"), [("task", 5), ("actor", 3)])
+def test_the_system_calls_and_messages_of_an_empty_call_are_counted(tmp_path, kind, most):
+    ending = """
+        command = ["strace", "-o", "log", "-xx", "-s999", "-p", str(tenure.get(call(0, "pid")))]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+            print(tracer.stderr.readline())
+            for _ in range(200):  # One at a time, so that each message goes through the socket.
+                assert tenure.get(call(1)) == 1
+            tracer.terminate()
+        """
+    if "attached" not in output_of(tmp_path, ending, kind, "1"):
+        pytest.skip("This machine lets no process trace another.")
     log = (tmp_path / "log").read_text()
-    calls = collections.Counter(re.findall(r"^(\w+)\(", log, re.MULTILINE))
-    checks = {name: it for name, it in calls.items() if name not in ("recvfrom", "sendto", "sched_yield")}
-    checks["ppoll"] = log.count("{tv_sec=0, tv_nsec=0}, NULL")  # The others wait for the next call.
-    for name in "openat", "pread64", "close":  # So does a look at the machine's load.
-        checks[name] = calls[name] - log.count("".join(f"\\x{it:02x}" for it in b"/proc/loadavg"))
-    assert sum(for_each_call(checks, 200).values()) <= most, calls
+    # From a call's arrival to its answer. How the worker then waits depends on the machine's load.
+    spans = re.findall(r'^recvfrom\(\d+, ".*?^sendto', log, re.MULTILINE | re.DOTALL)
+    calls = collections.Counter(re.findall(r"^(?!recvfrom)(\w+)\(", "\n".join(spans), re.MULTILINE))
+    assert len(spans) >= 190
+    assert for_each_call(calls, 200) <= most, calls
     for direction in "recvfrom", "sendto":
         pieces = re.findall(rf'^{direction}\(\d+, "(.*?)"', log, re.MULTILINE)
         assert round(count_messages(bytes.fromhex("".join(pieces).replace("\\x", ""))) / 200) == 1
