@@ -229,3 +229,15 @@ def test_a_file_that_a_task_on_the_fast_path_leaves_open_is_flushed(one_worker, 
     tenure.get([write.remote() for _ in range(WARM_UP)])
     tenure.get(write.remote(str(tmp_path / "log")))
     assert (tmp_path / "log").read_text() == "row"
+
+
+def test_a_change_between_two_paths_into_the_jobs_folder_ends_with_its_task(count_workers):
+    """The worker's ledger starts from the reading for its proof, in which such a path is relative."""
+    source = """
+        import os
+        PATHS = {"data": os.path.join(os.path.dirname(__file__), "data")}
+        def work(number):
+            found, PATHS["data"] = PATHS["data"], "<code>/data"
+            return found.startswith("<code>")
+        """
+    assert count_workers(source) == 1
