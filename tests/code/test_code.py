@@ -298,15 +298,12 @@ def test_a_traceback_shows_the_lines_that_ran(local, project):
         get(tenure.remote(lambda run: run()).remote(stored))
 
 
-def test_a_reload_warns_that_tasks_keep_the_first_version(local, project):
+def test_tasks_have_the_version_of_the_last_reload(local, project):
     desk = project.load("desk", {"desk.py": "VERSION = 1"})
     assert get(attribute("desk", "VERSION")) == 1
     project.write({"desk.py": "VERSION = 2"})
     importlib.reload(desk)
-    with pytest.warns(UserWarning, match="desk has been reloaded"):
-        handle = attribute("desk", "VERSION")
-    with pytest.raises(tenure.exceptions.StateError, match=r"desk\.VERSION"):
-        get(handle)
+    assert get(attribute("desk", "VERSION")) == 2
     tenure.shutdown()
     tenure.init(num_cpus=1)
     assert get(attribute("desk", "VERSION")) == 2

@@ -288,7 +288,7 @@ def test_native_wheel_in_py_modules_replaces_the_nodes_numpy_without_a_warning(s
 @pytest.mark.parametrize(
     "reload", ["importlib.reload(pricing)", "del sys.modules['pricing']; import pricing"]
 )
-def test_reload_is_reported_to_a_function_that_was_sent_before(site, runtime_env, reload):
+def test_a_reload_reaches_or_is_reported_to_a_function_that_was_sent_before(site, runtime_env, reload):
     site.write("home/job/pricing.py", OLD)
     site.add_nodes()
     driver = site.start(f"""
@@ -302,9 +302,10 @@ def test_reload_is_reported_to_a_function_that_was_sent_before(site, runtime_env
         tenure.shutdown(), tenure.init(runtime_env={runtime_env})
         report(tenure.get(task.remote()))
         """)
-    assert [driver.read(), driver.read()] == [["error", "error"], "new"], driver.output()
-    assert "StateError: The driver runs another version of pricing" in driver.output()
-    assert driver.finish().count("pricing has been reloaded") == 1
+    outcomes = ["error" if runtime_env else "new"] * 2
+    assert [driver.read(), driver.read()] == [outcomes, "new"], driver.output()
+    assert ("StateError: The driver runs another version of pricing" in driver.output()) == bool(runtime_env)
+    assert driver.finish().count("pricing has been reloaded") == bool(runtime_env)
 
 
 @pytest.mark.parametrize("no_bytecode", ["", "1"])

@@ -7,7 +7,7 @@ import zipfile
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import local, send
+from support.remedies import ALL, local, send
 from tenure._code.opens import Opens
 
 pytestmark = REPRODUCTION
@@ -129,7 +129,7 @@ def test_installed_module_that_was_edited_in_place_is_not_run_in_its_old_form(si
     assert site.start(job).read() == "new"
 
 
-def test_every_reload_of_another_version_is_reported(site):
+def test_every_reload_of_another_version_reaches_tasks(site):
     site.write("home/job/model.py", "VERSION = 0")
     site.add_nodes()
     driver = site.start("""
@@ -139,10 +139,9 @@ def test_every_reload_of_another_version_is_reported(site):
             pathlib.Path("model.py").write_text(f"VERSION = {version}")
             importlib.reload(model)
             with warnings.catch_warnings(record=True) as told:
-                run(lambda: model.VERSION)
-            report(len(told))
+                report([run(lambda: model.VERSION), len(told)])
         """)
-    assert [driver.read() for _ in range(4)] == [1, 1, 0, 1], driver.output()
+    assert [driver.read() for _ in range(4)] == [[10, 0], [200, 0], [0, 0], [200, 0]], driver.output()
 
 
 def test_script_that_a_task_runs_is_not_taken_from_the_nodes_old_checkout(site):
@@ -811,4 +810,8 @@ REMEDIES = {
         "model.RATE", "model.RATED.size"
     ).naming("model.RATE"),
     "test_import_that_misses_a_saved_table_may_note_the_time": local("model.LOADED"),
+}
+
+BY_PRODUCTS = {
+    "test_task_may_look_for_an_output_or_a_cache_that_it_then_makes": ALL,
 }

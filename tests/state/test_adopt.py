@@ -156,6 +156,19 @@ DATA = {
         "desk.load()\nprices(1)",
         None,
     ),
+    "a database that the driver fills between calls, by a function that returns": (
+        "import sqlite3\nDB = sqlite3.connect(':memory:', check_same_thread=False)\n"
+        "def run(query): return DB.execute(query).fetchone()\n"
+        "def price(_): return run('pragma user_version')",
+        "prices(1)\nrow = desk.run('pragma user_version = 7')\nprices(1)",
+        None,
+    ),
+    "a database that the driver uses only after its calls": (
+        "import sqlite3\nDB = sqlite3.connect(':memory:', check_same_thread=False)\n"
+        "def price(_): return DB.execute('pragma user_version').fetchone()[0]",
+        "print(prices(1), desk.price(1), end='')",
+        "[0] 0",
+    ),
     "a function that compiles itself": (
         "def price(_):\n    price.__code__ = (lambda _: 7).__code__\n    return 7",
         "desk.price(0)\nprint(prices(1), end='')",
@@ -203,6 +216,5 @@ def test_a_missing_script_is_an_error(folder):
 
 
 OPEN_CASES = {
-    "test_no_line_is_written_that_would_change_the_answers[a database that the driver fills through its module]": "desk-57",
     "test_no_line_is_written_that_would_change_the_answers[a function that compiles itself]": "desk-60",
 }

@@ -145,3 +145,58 @@ def test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to(
         return
     assert command("wait", submitted.stdout.strip(), f"--run={night.address}").returncode == 0
     assert (shared / "var.txt").read_text() == "tonight"
+
+
+# A task's changes to loggers
+
+CHANGES = {
+    "a level": "log.setLevel(log.level + 1)",
+    "a filter": "log.addFilter(lambda record: True)",
+    "a handler that is removed": "number % 2 and log.removeHandler(log.handlers[0])",
+    "a list of handlers": "if number % 2: log.handlers = []",
+    "propagation": "if number % 2: log.propagate = False",
+    "the root's configuration": "logging.basicConfig(level=10 + number)",
+}
+REPORT = "log.getEffectiveLevel(), log.isEnabledFor(12), len(log.filters), len(log.handlers), log.propagate"
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("count_workers", ["module"], indirect=True)
+@pytest.mark.parametrize("case", CHANGES)
+def test_a_tasks_change_to_a_logger_ends_with_it(count_workers, case):
+    source = f"""
+        import logging
+        (log := logging.getLogger("risk")).addHandler(logging.NullHandler())
+        def work(number):
+            {CHANGES[case]}
+            return {REPORT}
+        """
+    assert count_workers(source) == 1
+
+
+ADD = "logging.getLogger('risk').addHandler(logging.FileHandler(f'{FOLDER}/{os.getpid()}.log', MODE))"
+ONCE = {
+    "a cached function": f"@functools.cache\ndef configure(): {ADD}",
+    "a flag": f"READY = False\ndef configure():\n global READY\n if not READY:\n  {ADD}\n  READY = True",
+    "a local flag": f"DONE, __tenure_local__ = [], ['DONE']\ndef configure():\n if not DONE: DONE.append({ADD})",
+    "a look at the handlers": f"def configure():\n if not logging.getLogger('risk').handlers: {ADD}",
+    "a late import": "def configure(): import late",
+}
+
+
+@pytest.mark.parametrize("mode", "aw")
+@pytest.mark.parametrize("case", ONCE)
+def test_a_handler_that_is_added_once_gets_each_line_once(script, tmp_path, case, mode):
+    start = f"import functools, logging, os\nFOLDER, MODE = {str(tmp_path)!r}, {mode!r}\n"
+    (tmp_path / "late.py").write_text(start + ADD)
+    (tmp_path / "desk.py").write_text(
+        f"{start}{ONCE[case]}\ndef work(it):\n configure()\n logging.getLogger('risk').warning(it)"
+    )
+    script("""
+        import tenure, desk
+        tenure.init(num_cpus=1)
+        task = tenure.remote(desk.work)
+        tenure.get([task.remote(it) for it in range(6)]), tenure.get(task.map(range(6, 9)))
+        """).succeed()
+    lines = [line for it in tmp_path.glob("[0-9]*.log") for line in it.read_text().split()]
+    assert sorted(lines) == list("012345678")

@@ -79,7 +79,7 @@ def test_a_decorated_task_has_the_drivers_id_of_the_run(run, task, made):
 
 
 @pytest.mark.parametrize("task", ["plain", "with_a_default"])
-def test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again(run, task):
+def test_a_decorated_task_runs_the_new_code_after_a_reload(run, task):
     answers = run(f"""
         import batch
 
@@ -87,14 +87,11 @@ def test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again(run
         source = pathlib.Path("batch.py")
         source.write_text(source.read_text().replace("return RUN", "return RUN + 10"))
         importlib.reload(batch)
-        try:
-            tenure.get(batch.{task}.remote())
-        except tenure.exceptions.StateError as error:
-            print(*error.variables)
+        print(tenure.get(batch.{task}.remote()))
         tenure.shutdown(), tenure.init(num_cpus=1, object_store_memory=64 << 20)
         print(tenure.get(batch.{task}.remote()))
     """)
-    assert answers == ["1", "batch", "11"]
+    assert answers == ["1", "11", "11"]
 
 
 def test_a_decorated_task_draws_from_what_the_driver_has_seeded(run):

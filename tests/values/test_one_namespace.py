@@ -435,5 +435,4 @@ def test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global(che
 
 OPEN_CASES = {
     "test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global": "names-3",
-    "test_code_has_the_variables_of_its_call[a task finds its builder's change to a cached result]": "names-51",
 }

@@ -13,6 +13,7 @@ from tenure._adopt import advice, declarations_file
 from tenure._adopt.advice import Advice
 from tenure._inspection import sightings
 from tenure._inspection.declarations import FILE
+from tenure._inspection.modules import prefixes
 
 _MOST_RUNS = 5
 _PAUSE_S = 0.5
@@ -40,6 +41,8 @@ def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]
                 if run.returncode is not None:
                     return run.returncode, found
                 declarations_file.add(Path(folder, FILE), [it for it in found if it.may_hide_others])
+                if any(it.ends_the_run for it in found):
+                    run.terminate()
 
 
 def _find(command: list[str]) -> tuple[int, list[Advice]]:
@@ -48,7 +51,9 @@ def _find(command: list[str]) -> tuple[int, list[Advice]]:
     for runs_left in reversed(range(_MOST_RUNS)):
         status, found = _run(command, [*declared.values()])
         new = {it.name: it for it in found if it.declaration is not None and it.name not in declared}
-        declared |= new
+        declared = {
+            name: it for name, it in declared.items() if new.keys().isdisjoint([*prefixes(name)][1:])
+        } | new
         is_complete = status == 0 and not any(it.may_hide_others for it in new.values())
         if is_complete or not new or not runs_left:
             break

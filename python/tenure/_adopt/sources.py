@@ -1,6 +1,7 @@
 """Finds how a variable is used, by reading the script and the functions of the variable's own module."""
 
 import ast
+import collections
 import contextlib
 import functools
 import warnings
@@ -12,6 +13,7 @@ from tenure._inspection.modules import prefixes
 
 _GROWERS = {"append", "extend", "insert"}
 _MUTATORS = {"add", "clear", "pop", "remove", "setdefault", "update"}
+_FEWEST_FILES_OF_A_LIBRARY = 100
 
 _Use = Literal["read", "change", "update"]
 """An update adds to the old value. A call whose result is dropped counts as a change."""
@@ -34,10 +36,7 @@ def uses_of(name: str, script: Path) -> Uses:
     ]
     scopes: list[tuple[Path, ast.AST]] = [(script, _parse(script))]
     for file in homes[:1]:
-        functions = (
-            it for it in ast.walk(_parse(file)) if isinstance(it, ast.FunctionDef | ast.AsyncFunctionDef)
-        )
-        scopes += ((file, it) for it in functions)
+        scopes += ((file, it) for it in _functions_by_word(file).get(word, ()))
     found = {(file, line, use) for file, scope in scopes for line, use in _uses(scope, word, "read")}
     changes = sorted({(file, line) for file, line, use in found if use != "read"})
     return Uses(
@@ -45,6 +44,31 @@ def uses_of(name: str, script: Path) -> Uses:
         is_changed_by_script=any(file == script for file, _ in changes),
         accumulates={"read", "update"} <= {use for *_, use in found},
     )
+
+
+@functools.cache
+def is_a_library(package: str, script: Path) -> bool:
+    """Whether this package beside the script is large, has a version, and has no tasks of its own."""
+    files = [*(script.parent / package).rglob("*.py")] if package.isidentifier() else []
+    if (
+        len(files) < _FEWEST_FILES_OF_A_LIBRARY
+        or not (first := script.parent / package / "__init__.py").is_file()
+    ):
+        return False
+    return b"__version__" in first.read_bytes() and not any(
+        b"import tenure" in it.read_bytes() for it in files
+    )
+
+
+@functools.cache
+def _functions_by_word(file: Path) -> dict[object, set[ast.AST]]:
+    found = collections.defaultdict[object, set[ast.AST]](set)
+    for function in ast.walk(_parse(file)):
+        for node in (
+            ast.walk(function) if isinstance(function, ast.FunctionDef | ast.AsyncFunctionDef) else ()
+        ):
+            found[getattr(node, "attr", None) or getattr(node, "id", None)].add(function)
+    return found
 
 
 @functools.cache

@@ -10,6 +10,7 @@
 | `sender` | the driver | Freezes those modules, and offers them to the job's workers |
 | `imports` | the driver | What each local file contained when it was imported |
 | `reloads` | the driver | Finds the modules of which it runs another version than it sent |
+| `loaded_text` | the driver | Whether a module's functions are those of its file |
 | `package_data` | the driver | Finds the data that it has changed in a package since sending it |
 | `rewrites` | the driver | Hears of those changes from the kernel |
 | `pins` | both | What imports learn from the driver, as it was at each call |
@@ -26,5 +27,5 @@
 | `stand_ins` | a worker | Replaces built-in functions that raise no audit event |
 | `importer` | a worker | Imports a module from its parcel |
 
-**A job has one version of each module.** The driver packs it once, and never sends another.
+**A call has one version of each module.** The driver packs a package again only if it has reloaded it.
 """

@@ -48,6 +48,7 @@ class Importer:
         self._first_path: frozenset[str] = frozenset()
         self._parcel_paths: set[str] = set()
         self._names_in_folders: dict[str, list[str]] = {}
+        pins.fetch_again = self._fetch
 
     def add_py_module(self, parcel: Parcel) -> str:
         """Returns the entry that the caller must put on `sys.path`."""
@@ -214,8 +215,10 @@ class Importer:
         return self._is_listed[name] or name in pins.now().late_names
 
     def _fetch(self, name: str, key: str = "") -> None:
-        if (source := Source.decode(self._client.want(key or f"module/{name}"))) is None:
+        if (source := Source.decode(self._client.want(key or pins.known().key_of(name)))) is None:
             return
+        pins.fetched.update({} if key else {name: pins.known().key_of(name)})
+        self._unsent.pop(name, None)
         if source.parcel is None:
             self._unsent[name] = source
             return

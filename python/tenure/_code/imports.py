@@ -25,8 +25,8 @@ class _Recorder:
             with contextlib.suppress(OSError):  # The current directory may have been removed.
                 if isinstance(folder, str) and local.is_local(folder := os.path.abspath(folder)):
                     stem = os.path.join(folder, name.rpartition(".")[2])
-                    _record(f"{stem}.py")
-                    _record(f"{stem}/__init__.py")
+                    record(f"{stem}.py")
+                    record(f"{stem}/__init__.py")
 
 
 _recorder = _Recorder()
@@ -36,7 +36,7 @@ def start_recording() -> None:
     for spec in map(local.spec_of, list(sys.modules)):
         origin = (spec and spec.origin) or ""
         if origin.endswith(".py") and local.is_local(os.path.dirname(origin)):
-            _record(origin)
+            record(origin)
     sys.meta_path.insert(0, _recorder)
 
 
@@ -45,7 +45,7 @@ def stop_recording() -> None:
         sys.meta_path.remove(_recorder)
 
 
-def _record(path: str) -> None:
+def record(path: str) -> None:
     if (checksum := file_checksum(path)) is not None:
         _checksums[path] = checksum
 

@@ -22,6 +22,7 @@ Subjects = dict[str, Callable[..., object]]
 _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
+    "by_product",
     "first_draw",
     "handed_back",
     "has_data",
@@ -33,7 +34,6 @@ _SAFE_SUBJECTS = {
     "left_changed",
     "outputs",
     "saved_at_exit",
-    "value_of_import",
 }
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 

@@ -1,4 +1,4 @@
-"""Warns when the driver runs another version of a module than the one that its tasks get.
+"""Finds the modules of which the driver runs another version than the one that its tasks get.
 
 **Modules are compared by name**, since that is all that a pickle has of them. Editing a file is harmless
 until the driver loads it, so a module is compared with what was sent only after it may have been loaded: when
@@ -8,11 +8,11 @@ it is new in `sys.modules`, when Python has looked for it, or when IPython's `%a
 import contextlib
 import operator
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
-from tenure._code import imports, local
+from tenure._code import imports, loaded_text, local
 from tenure._code.package_data import RESTART
 from tenure._native import file_checksum
 
@@ -76,9 +76,16 @@ class Reloads:
         compared = self._top_level
         return any(map(operator.is_not, map(sys.modules.get, compared), compared.values()))
 
-    def warnings(self) -> Iterator[str]:
+    def warnings(self, send_again: Callable[[str], bool]) -> Iterator[str]:
+        """`send_again` is given each package that has been reloaded, and returns whether it could."""
         compared = self._compared
         suspects.update(name for name, module in compared.items() if sys.modules.get(name) is not module)
+        for package in {it.partition(".")[0] for it in suspects.copy() if self._is_reloaded(it)}:
+            before = self._modules.copy()
+            if send_again(package):  # The new version also has any edits that the driver has not loaded.
+                edited = {name for name, it in before.items() if self._modules[name] != it}
+                self.reloaded |= edited & sys.modules.keys()
+                suspects.update(edited)
         by_package: dict[str, str] = {}  # One warning at a time is enough for each.
         while suspects:
             if (spec := local.spec_of(name := suspects.pop())) is not None:
@@ -92,6 +99,14 @@ class Reloads:
         self._top_level = {name: module for name, module in compared.items() if "." not in name}
         yield from by_package.values()
 
+    def _is_reloaded(self, name: str) -> bool:
+        sent, spec = self._modules.get(name), local.spec_of(name)
+        if sent is None or spec is None or spec.origin != sent.path:
+            return False
+        return file_checksum(spec.origin or "") != sent.checksum and loaded_text.is_loaded(
+            spec, sys.modules[name]
+        )
+
     def compare(self, name: str, spec: ModuleSpec) -> Iterator[str]:
         """A warning, if the driver has or would get other code under this name than its tasks."""
         if (sent := self._modules.get(name)) is None or (
@@ -100,14 +115,21 @@ class Reloads:
             return
         if spec.name != name and local.has_replaced_itself(name, sent.path):  # It forwards in tasks too.
             return
-        mentioned = self._mentioned.pop(name, None)
+        mentioned, was_other = self._mentioned.pop(name, None), name in self.reloaded
         self.reloaded.discard(name)
         if checksum == sent.checksum:
-            if name not in sys.modules or _AUTORELOAD in sys.modules:
+            if name not in sys.modules:
                 return
-            if not imports.was_edited_since_import(spec, checksum):
+            is_edited = was_other or imports.was_surely_edited(spec, checksum)
+            may_be_loaded = is_edited and (was_other or _AUTORELOAD in sys.modules)
+            if may_be_loaded and loaded_text.is_loaded(spec, sys.modules[name]):
+                imports.record(spec.origin or "")
                 return
-            self.reloaded.update([name] if imports.was_surely_edited(spec, checksum) else [])
+            if not is_edited and (
+                _AUTORELOAD in sys.modules or not imports.was_edited_since_import(spec, checksum)
+            ):
+                return
+            self.reloaded.update([name] if is_edited else [])
             what = (
                 "has been edited since this driver imported it, and tasks get the edited version. Reload it, "
                 "so that both run the same code."

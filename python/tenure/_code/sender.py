@@ -8,6 +8,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `names` | The top-level modules that may be local |
 | `runtime_env_names` | Those that may come from `runtime_env` instead |
 | `module/NAME` | A `Source`, or `null` if it is not local after all |
+| `module/NAME/NUMBER` | The `Source` of a later version, which the driver has reloaded |
 | `folder/...` | The modules in a folder that only a task has on its path, or the `Source` of one |
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `text/...` | A file that a worker has found by itself: see `first_texts` |
@@ -82,6 +83,9 @@ class Sender:
         self._names_offered: set[str] = set()
         self._loaded_by_workers: set[str] = set()
         self.frozen: set[str] = set()
+        self.may_send_again = True
+        """False if results are saved, since a saved run records one version of each module."""
+        self.has_actors, self._version_count = False, 0
         self.baselines: dict[str, bytes] = {}
         self._reloads, self._data = reloads.Reloads(), PackageData()
         self._mismatches = packages.Mismatches(installed)
@@ -137,12 +141,27 @@ class Sender:
                 self._offer_names(self._names - self._names_offered)
                 self._names_offered = set(self._names)
             self._module_count = count  # Last, so that no other thread goes ahead of the offers.
-            found = [*self._reloads.warnings(), *self._data.warnings()]
+            found = [*self._reloads.warnings(self._send_again), *self._data.warnings()]
             changed, reloaded = (tuple(sorted(it)) for it in (self._data.changed, self._reloads.reloaded))
             if (latest := pins.now()._replace(changed_data=changed, reloaded=reloaded)) != pins.now():
                 self._pin(latest)
             for warning in found:
                 _warn(warning)
+
+    def _send_again(self, name: str) -> bool:
+        """Earlier calls keep the key of their own version, which stays on offer for their rebuilds."""
+        spec = local.spec_of(name) if self.may_send_again and name in self.frozen else None
+        if spec is None or (source := self._source_of(name, spec)) is None:
+            return False
+        self._version_count += 1
+        self._client.offer(
+            key := f"module/{name}/{self._version_count}", source._replace(is_imported=True).encode()
+        )
+        others = (it for it in pins.now().versions if it != pins.now().key_of(name))
+        self._pin(pins.now()._replace(versions=(*others, key)))
+        if self.has_actors:
+            _warn(f"{name} has been reloaded. The actors that exist keep its old code, so create them again.")
+        return True
 
     def _pin(self, latest: pins.Pins) -> None:
         self._client.offer(pins.KEY, latest.encode())

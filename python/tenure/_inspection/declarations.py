@@ -108,7 +108,9 @@ def gather(job: dict[str, ModuleType]) -> Declared:
 
 def with_those_of(job: dict[str, ModuleType]) -> Declared:
     """Adds what these modules, and the files beside them and the script, declare."""
-    return _inherited.joined(called, *map(_read_file, _folders(job)), *map(_of_module, job.values()))
+    declared = _inherited.joined(called, *map(_read_file, _folders(job)), *map(_of_module, job.values()))
+    compared = (it for name, it in job.items() if declared.local.isdisjoint(modules.prefixes(name)))
+    return declared.joined(Declared(local=frozenset[str]().union(*map(memos.flags_of, compared))))
 
 
 def _declare(new: Declared) -> None:
@@ -157,7 +159,7 @@ def _of_module(module: ModuleType) -> Declared:
         listed = _listed(namespace.get(variable, ()), f"{namespace['__name__']}.{variable}")
         return frozenset(f"{namespace['__name__']}.{it}" for it in listed)
 
-    return Declared(send=names("__tenure_send__"), local=names("__tenure_local__") | memos.flags_of(module))
+    return Declared(send=names("__tenure_send__"), local=names("__tenure_local__"))
 
 
 def _folders(job: dict[str, ModuleType]) -> set[str]:

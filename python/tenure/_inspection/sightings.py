@@ -14,7 +14,16 @@ folder = os.environ.get(VARIABLE)
 """It has the record, and a `tenure.toml` with the lines that are on trial. `None` outside that command."""
 
 Kind = Literal[
-    "differs", "cannot be sent", "unreadable", "changed", "fresh start", "slow", "refused", "unseeded"
+    "differs",
+    "cannot be sent",
+    "unreadable",
+    "changed",
+    "fresh start",
+    "slow",
+    "refused",
+    "unseeded",
+    "used",
+    "has code",
 ]
 
 

@@ -57,9 +57,18 @@ def walk(
 
 class Uses:
     def __init__(
-        self, roots: Iterable[object], *, only_reads: bool = False, apart_from: Iterable[object] = ()
+        self,
+        roots: Iterable[object],
+        *,
+        only_reads: bool = False,
+        apart_from: Iterable[object] = (),
+        most_functions: int = sys.maxsize,
     ) -> None:
-        """With `only_reads`, it leaves out what the code only adds to, such as a log or a count."""
+        """With `only_reads`, it leaves out what the code only adds to, such as a log or a count.
+
+        It raises `OverflowError` if it comes to more than `most_functions` of the job's.
+        """
+        self._functions_left = most_functions
         self._words_in = data_flow.words_read_by if only_reads else data_flow.words_in
         self.words, self._packages = set[str](), set[str]()
         self._patches_a_library = False
@@ -100,6 +109,11 @@ class Uses:
     def calls_a_set_up(self) -> bool:
         """Whether it calls such a library just for the effect."""
         return self._patches_a_library or any(map(self._may_keep_something, self._called_for_effect))
+
+    @property
+    def calls_for_effect(self) -> bool:
+        """Whether it calls any library just for the effect, other than to log, to wait or to raise."""
+        return not self._called_for_effect <= {"builtins", "logging", "time"}
 
     def _may_keep_something(self, package: str) -> bool:
         exceptions = built_in_declarations.KEEP_NOTHING.get(package)
@@ -142,6 +156,9 @@ class Uses:
         if not _is_job(home := namespace.get("__name__")):  # It may be a decorator's wrapper.
             self._packages.add(_package_of(home))
             return [*parts, *(it for it in gc.get_referents(*cells.values()) if callable(it))]
+        self._functions_left -= 1
+        if self._functions_left < 0:
+            raise OverflowError
         codes = [*bytecode.with_inner(code)]
         self.words.update(words := set[str]().union(*map(self._words_in, codes)))
         if not words.isdisjoint(_OF_ANY_VARIABLE):

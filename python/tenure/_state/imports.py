@@ -8,7 +8,7 @@ from types import ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 from tenure._code.unsent import libraries
-from tenure._inspection import history, modules, refusal
+from tenure._inspection import drivers_uses, history, modules, refusal
 from tenure._inspection.modules import Place
 from tenure._native import NativeFiles
 from tenure._state import surroundings, turns
@@ -34,6 +34,7 @@ _thread = _Thread()
 
 def watch() -> None:
     surroundings.watch()
+    drivers_uses.watch()
     _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec = _find, _load, _reload
     _bootstrap.module_from_spec = _create
     history.note_unseen(modules.job_modules())

@@ -34,9 +34,8 @@ class Filled(NamedTuple):
 
 
 def _memos_of(job: dict[str, ModuleType]) -> list[memos.Memo]:
-    variables = (
-        (f"{name}.{at}", it) for name, module in job.items() for at, it in modules.variables_of(module)
-    )
+    compared = (it for it in job.items() if not declarations.is_local(it[0]))
+    variables = ((f"{name}.{at}", it) for name, module in compared for at, it in modules.variables_of(module))
     return memos.memos_in(variables, modules.is_job)
 
 

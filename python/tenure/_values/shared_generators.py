@@ -32,6 +32,8 @@ def note_variable(values: Iterable[object]) -> None:
 def marking(generator: Any, reduced: Any) -> Any:
     """`reduced` is what a pickler would write for it."""
     make, arguments, *rest = reduced if type(reduced) is tuple else generator.__reduce_ex__(5)
+    if entropies := streams.entropies_among([generator]):
+        return _make_unseeded, (entropies, make, *arguments), *rest
     return _make, (make, *arguments), *rest
 
 
@@ -50,6 +52,11 @@ def _note_whole(generators: list[Any]) -> None:
         arrived.extend(generators)
         for listener in on_arrival:
             listener()
+
+
+def _make_unseeded(entropies: tuple[int, ...], make: Any, *arguments: object) -> object:
+    streams.entropies.update(entropies)
+    return _make(make, *arguments)
 
 
 def _make(make: Any, *arguments: object) -> object:

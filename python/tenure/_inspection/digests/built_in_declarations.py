@@ -146,19 +146,37 @@ RANDOM_GENERATORS = {
 _STATELESS = """
     abc annotationlib argparse array base64 bisect cmath collections contextlib copy csv dataclasses datetime
     decimal enum fractions functools genericpath glob gzip hashlib heapq inspect io itertools json math
-    numbers operator pathlib pickle posixpath random re reprlib shutil statistics string struct textwrap
+    numbers operator pathlib pickle posixpath queue random re reprlib shutil statistics string struct textwrap
     thread threading tomllib traceback types typing uuid warnings weakref zlib zoneinfo
-    dateutil numpy pandas polars scipy sklearn statsmodels tenure tqdm
+    cachetools dateutil holidays numpy pandas polars pydantic pydantic_core scipy sklearn statsmodels
+    tenure tqdm
 """
 KEEP_NOTHING = {
     **dict.fromkeys(_STATELESS.split(), ""),
     **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
     "builtins": "setattr",
     "logging": "addFilter addHandler",
+    "numba": "set_num_threads",
     "pyarrow": "register_extension_type",
+    "sys": "addaudithook meta_path modules path path_hooks set_int_max_str_digits setprofile "
+    "setrecursionlimit setswitchinterval settrace",
+    "yaml": "add_constructor add_implicit_resolver add_multi_constructor add_multi_representer "
+    "add_representer",
     "time": "tzset",
     "QuantLib": "setValue",
 }
 """The packages for which a second call of a set-up does no harm, since they keep no state or only state that
 is checked. Each has the names of its functions for which that does not hold. A process's id is such state:
 with a count, it names files."""
+
+_OF_OTHER_OBJECTS = "QuantLib contextlib io itertools numba os polars posix pyarrow tenure tqdm weakref yaml"
+OF_PLAIN_OBJECTS = KEEP_NOTHING.keys() - _OF_OTHER_OBJECTS.split()
+"""Those of them whose objects stand for nothing outside Python, so that they can be copied and put back."""
+
+_FOR_ONE_PROCESS = """
+    Thread Timer field_size_limit getpid getrandbits makedirs mkdir urandom uuid1 uuid4
+    addLevelName basicConfig captureWarnings dictConfig disable disabled fileConfig handlers propagate
+    setFormatter setLevel setLoggerClass setLogRecordFactory
+"""
+FOR_ONE_PROCESS = set(_FOR_ONE_PROCESS.split())
+"""Their functions and attributes that each process may have to use for itself, since no check shows that."""

@@ -91,7 +91,35 @@ def name_of(definition: Any, is_job: Callable[[str], bool]) -> tuple[str, str] |
     found: object = sys.modules.get(module)
     for part in name.split("."):
         found = namespace_of(found).get(part)
-    return home if found is definition else None
+    return home if found is definition or (is_job(module) and _is_updated(definition, found, set())) else None
+
+
+def _is_updated(old: Any, new: Any, assumed: set[int]) -> bool:
+    """Whether `%autoreload` has given an earlier function or class all that the present one has."""
+    if old is new or id(old) in assumed:
+        return True
+    if (kind := type(old)) is not type(new) or "IPython.extensions.autoreload" not in sys.modules:
+        return False
+    assumed.add(id(old))
+    if kind is FunctionType and old.__code__ == new.__code__ and old.__globals__ is new.__globals__:
+        parts = [
+            [it.__defaults__, it.__kwdefaults__, *gc.get_referents(*it.__closure__ or ())]
+            for it in (old, new)
+        ]
+    elif issubclass(kind, type) and (namespace_of(old).keys() ^ namespace_of(new).keys()) <= BOOKKEEPING:
+        names = [it for it in namespace_of(old) if it not in BOOKKEEPING]
+        parts = [[*peek(it, "__bases__"), *map(namespace_of(it).get, names)] for it in (old, new)]
+    elif kind is tuple:
+        parts = [[*old], [*new]]
+    elif kind in (classmethod, property, staticmethod):
+        parts = [[it for it in gc.get_referents(each) if callable(it)] for each in (old, new)]
+    else:
+        return kind in (GetSetDescriptorType, MemberDescriptorType) or (
+            kind in (float, int, set, str) and old == new
+        )
+    return len(parts[0]) == len(parts[1]) and all(
+        _is_updated(one, other, assumed) for one, other in zip(*parts, strict=True)
+    )
 
 
 def members_of(cls: type, skipped: frozenset[str], hold: Callable[[object], None]) -> dict[str, Any]:

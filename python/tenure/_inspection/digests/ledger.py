@@ -4,8 +4,6 @@ It reads the same graph as the digests do, so both agree on what a change is. Th
 container's old parts, and only arrays are copied. **An undo is never trusted:** `undo` checks its own work.
 """
 
-import argparse
-import collections
 import contextlib
 import functools
 import gc
@@ -15,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure._inspection.digests import definitions, footprints, libraries
+from tenure._inspection.digests import built_in_declarations, definitions, footprints, libraries
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, MemoTable
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
@@ -35,7 +33,6 @@ _LARGEST_COPIED_ARRAY = 8 << 20
 _MOST_SEARCHED, _MOST_SMALL_OBJECTS, _SMALL_BYTES = 1000, 64, 4096
 _MOST_ATTRIBUTES = 1000
 """A larger dict is data, whose keys are not searched for the name of one of its values."""
-_PLAIN_CLASSES = argparse.Namespace, collections.ChainMap, collections.Counter, collections.UserDict
 
 
 SETTING = object()
@@ -518,15 +515,16 @@ class Ledger:
         kind, contents = type(obj), self._objects.contents
         if type(obj) is FunctionType and definitions.is_dispatcher(obj):  # It has a cache of its registry.
             return False
-        if type(kind) is type and (kind in NATIVE_BASES or kind in IMMUTABLE or kind in _PLAIN_CLASSES):
+        if type(kind) is type and (kind in NATIVE_BASES or kind in IMMUTABLE):
             return True
         if definitions.is_definition(kind) or definitions.is_remote(kind) or libraries.is_array(kind):
             return True
         if _is_plain_frame(obj):
             return self._objects.node_of(obj) in self._objects.frames
-        is_jobs = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
+        is_known = (module := module_of(kind)) == "__main__" or self.scope.is_job(module)
+        is_known |= module.partition(".")[0] in built_in_declarations.OF_PLAIN_OBJECTS
         has_finalizer = any("__del__" in namespace_of(it) for it in peek(kind, "__mro__"))
-        return is_jobs and not has_finalizer and contents.layout(kind).native_base in NATIVE_BASES
+        return is_known and not has_finalizer and contents.layout(kind).native_base in NATIVE_BASES
 
     # Undoing
 

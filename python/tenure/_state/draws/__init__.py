@@ -76,7 +76,6 @@ def watch() -> None:
 
 def note_import_of_numpy() -> None:
     if len(_globals) == 1:
-        streams.watch_numpy()
         _globals.append(generator := GlobalGenerator("numpy.random"))
         generator.start(_seed)
         generator.is_own = is_one_process

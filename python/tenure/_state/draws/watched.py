@@ -61,16 +61,28 @@ def add(generators: Iterable[Any], name: str | None, *, may_be_drawn: bool = Fal
     new, generators = list[int](), [it for it in generators if not is_known(it)]
     held = set(map(id, generators))
     for generator in _outermost(generators):
-        is_unseeded = name is not None and streams.is_unseeded(generator) and not is_sent(name)
         sequence = getattr(streams.bits_of(generator), "_seed_seq", None)
-        if is_unseeded and sequence is not None and (id(sequence) in held or is_known(sequence)):
+        is_unseeded = streams.is_unseeded(generator) and _may_have_own_streams(generator, name)
+        text = f"{name} {len(new)}" if name or not is_unseeded else repr(sequence)
+        if is_unseeded and name and sequence is not None and (id(sequence) in held or is_known(sequence)):
             keep([generator])  # A task may make another from that seed sequence, and expect the same numbers.
-        elif is_unseeded and (text := _text_for(generator, sequence, f"{name} {len(new)}")) is not None:
-            unseeded[id(generator)] = text, generator
+        elif is_unseeded and (first_text := _text_for(generator, sequence, text)) is not None:
+            unseeded[id(generator)] = first_text, generator
             new.append(id(generator))
         else:
             shared[id(generator)], _candidates = Shared(generator, name, may_be_drawn), None
     return new
+
+
+def _may_have_own_streams(generator: object, name: str | None) -> bool:
+    """Each call of an actor may bring another copy of the script's generator, with no new stream for it."""
+    if name is not None:
+        return not is_sent(name)
+    if classes.running is None or classes.running.is_serving or (bits := streams.bits_of(generator)) is None:
+        return False
+    held = set(map(id, generators_in(namespaces.of_the_running_task.copy().values(), {})))
+    is_alone = id(generator) in held and id(bits._seed_seq) not in held
+    return is_alone and not any(map(is_sent, _names_in_the_script(generator)))
 
 
 def _text_for(generator: object, sequence: Any, text: str) -> bytes | None:

@@ -12,7 +12,7 @@ from tenure._inspection import declarations, digests
 from tenure._inspection.digests.ledger import SETTING, Trace
 from tenure._native import Parts, Signs
 from tenure._state import subclasses
-from tenure._state.surroundings import inherited, moment, options, quantlib, registrations, variables
+from tenure._state.surroundings import inherited, logs, moment, options, quantlib, registrations, variables
 
 _THREAD_COUNTS = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS"
 
@@ -45,6 +45,7 @@ class Settings:
     def note_signs(self, signs: Signs) -> None:
         """It follows a check that has found no change. They leave out the umask, which is slow to read."""
         signs.include(self._signs if self._signs is not None and self._signs.hold() else self._renew_signs())
+        signs.add_length(logs.changes, 0)
 
     def _renew_signs(self) -> Signs:
         moment.note_signs(signs := Signs(), with_directory=False)

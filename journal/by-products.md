@@ -1,0 +1,50 @@
+# Taking the caller's by-products
+
+## The problem
+
+A new tester's 272 programs raised `StateError` 58 times ([the list](ordinary-programs-tried.md)). About half of those are right on Ray, and had one cause.
+The driver had *used* a module, and that had left something behind: a cache of a third shape, a table of singletons, a count of instances, a list of timings, or a set of the warnings given.
+Each shape had been mended by teaching `memo_shapes.py` one more spelling, and the design allows no third shape.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Leave a variable uncompared if no function reads it | Not built. A task can be handed the variable as an argument, or find it with `getattr`, so a guess would decide a value. |
+| Declare every variable that looks like a cache `send` | Not built. Each new value would start workers, even for a module that no task loads, so programs that work today would slow down. |
+| Take every variable that differs | Not built. It is the simplest rule. But `setup` and `send` say what a value costs and when it is taken, and the design has decided that a setting is declared. |
+| Ask the driver for the value once a worker finds a difference | Rejected on paper. The driver may have moved on, so the same program would raise on some nights. |
+| **Keep a copy of each small variable at each snapshot, and let a worker ask for it** | Chosen. It acts only where a task would have raised, and the comparison still follows. |
+
+## The rule
+
+The value is exact, since the worker compares it again. So the guesses only choose between the fork's answer and an error, apart from two dangers.
+
+- **A flag.** The worker would skip a set-up. So nothing is taken if a function that mentions the variable, or any caller of one that reads it, can get at a library that may keep state. Nor is it if a function that tests it calls any library for its effect.
+  The first version lacked that last condition, and took the flag of `csv.field_size_limit`. `KEEP_NOTHING` says that a second call does no harm, which is not the same as saying that a missing call does none.
+- **A name for one process.** Workers would share a scratch file. So the worker's own texts and large numbers must all survive the copy, unless functions only log them.
+
+A worker that has run tasks takes a later value in place only if no cache, per-worker object, late import or thread can depend on the earlier one. Otherwise a fresh worker runs the task.
+A task that is a caller puts its copies in the snapshot, since the driver has never seen them.
+
+This replaces the rule for strings, numbers and flat lists that an import makes, which was the same exchange for three types.
+
+## Generators with no seed
+
+Only a worker knew that a generator had no seed, so only a module's own variable could have a stream for each task. The driver now notes the entropy that NumPy takes from the system, and a copy carries that.
+The first version treated the script's generator as the worker's own, since its seed sequence arrives beside it, and all tasks drew the same numbers. One of the tester's programs showed that.
+
+## Loggers
+
+A task's handler stayed for later tasks (desk-52). To treat loggers as one more setting would have cost a worker for each task that calls `basicConfig` and then imports a module, and would have dropped every cache that logs.
+So `logs.py` hooks the logger's own methods, which costs other tasks nothing, and reverses each change. A change stays if a library, an import, a cache or a `local` flag is on its stack, because nothing would make it again.
+
+## `tenure adopt` and objects that cannot be read
+
+It wrote `local` for a connection that the driver had filled through a function (desk-57). Reading the sources cannot tell `DB.execute(query).fetchone()` that inserts from one that selects.
+A reader for SQLite was considered, and would have lost the error for `create_function` and pragmas. So the driver is traced under that command, and the line is written only if no code that mentions the object has run before a call.
+
+## A builder's change to a cached result
+
+That change ends with its task, though the object lasts (names-51). To count it as a change to the process would cost a worker whenever two functions take turns, for a builder that only warms up a cached model.
+So the object is built again only for a task whose code can get at that cache.

@@ -1,0 +1,66 @@
+"""Under `tenure adopt`, tells which names the driver's code has used before one of its calls.
+
+No digest shows whether the driver has changed an object that cannot be read, such as a connection. If none of
+the code that it has run mentions that object, it has not.
+"""
+
+import sys
+import threading
+import traceback
+from inspect import CO_OPTIMIZED
+from types import CodeType, FrameType
+
+from tenure._inspection import history, modules, sightings
+from tenure._interpreter import bytecode, data_flow
+
+ANY = "*"
+"""It stands for every name."""
+
+_seen = set[CodeType]()
+_pending = list[tuple[str, frozenset[str]]]()
+"""The names that code has mentioned since the last call, each with the module whose import ran that code."""
+
+
+def watch() -> None:
+    """It is called as tenure is imported. A worker calls `stop`."""
+    if sightings.folder is None:
+        return
+    frames = [it for it, _ in traceback.walk_stack(sys._getframe()) if _is_of_the_job(it)]
+    done = (step for it in frames for step in bytecode.steps_of(it.f_code) if step.offset < it.f_lasti)
+    if modules.job_modules() and any(it.action == "call" for it in done):
+        _pending.append(("", frozenset([ANY])))
+    for frame in frames:
+        _note_call(frame)
+    sys.settrace(_note_call)
+    threading.settrace(_note_call)
+
+
+def stop() -> None:
+    if sys.gettrace() is _note_call:
+        sys.settrace(None)
+        threading.settrace(None)
+        _pending.clear()
+
+
+def _is_of_the_job(frame: FrameType) -> bool:
+    return (name := str(frame.f_globals.get("__name__"))) == "__main__" or modules.is_job(name)
+
+
+def _note_call(frame: FrameType, *_: object) -> None:
+    if (code := frame.f_code) not in _seen:
+        is_importing = getattr(spec := frame.f_globals.get("__spec__"), "_initializing", False)
+        _seen.update([] if is_importing else [code])
+        if _is_of_the_job(frame):
+            is_a_function = code.co_flags & CO_OPTIMIZED
+            words = data_flow.words_in(code) if is_a_function else bytecode.names_read_at_top_level(code)
+            _pending.append((spec.name if spec and is_importing else "", words))
+            history.version += 1  # The next call then takes a snapshot, and so calls `report`.
+
+
+def report() -> None:
+    """The driver is making a call."""
+    while _pending:
+        importer, words = _pending.pop()
+        sightings.record(
+            "used", importer, " ".join(sorted(it for it in words if it.isidentifier() or it == ANY))
+        )
