@@ -23,6 +23,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [side-effects-of-lost-attempts](side-effects-of-lost-attempts.md), [guards-that-stay-partial](guards-that-stay-partial.md) | The proofs about files, and the guards that were not rebuilt. |
 | [recorded-check-of-actors](recorded-check-of-actors.md) | A new tester's record of actors, generators and hand-over under faults. |
 | [paging-and-billing](paging-and-billing.md) | Metrics, alerts and bills. |
+| [identity](identity.md), [scaling](scaling.md) | Certificates and revocation, and machines that come and go with the waiting tasks. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |
 | [costs-of-the-redesigns](costs-of-the-redesigns.md) | Their speed against b2aa64cc. |
 | Second readings of [calls](review-of-actors-calls.md), [the core](review-of-the-core.md), [undoing](review-of-undoing.md), [the namespace](review-of-one-namespace.md), [draws](review-of-draws.md), [saved runs](review-of-saved-runs.md) and [workers' ends](review-of-ends-of-workers.md) | The changed tests, the proofs, and the attempts to break each mechanism. |

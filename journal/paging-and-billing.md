@@ -27,7 +27,7 @@ The trial's three tasks now cost 4.02, 0.204 and 0.032 CPU seconds. They had a w
 ## Wrong guesses
 
 - The first rule for unmet demand was "wants CPUs, and has none". Under Prometheus it fired for an idle driver, which also wants some CPU.
-  The rule now needs a reason for waiting. A task that fits no node has none, so **it causes no alert** until the head is told of such demand.
+  The rule now needs a reason for waiting.
 - A worker that crashes is removed before its run is recorded, which resets its clock. So such a run has no `busy_seconds`. The meter is apart from that clock, and bills the run.
 - The test of `history_ok` moved the folder away just as a job ended, and the gauge stayed at 1 in one run of two. The head had checked the folder, asked the nodes for
   the job's lines, and then made the folder again to write them.

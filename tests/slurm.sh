@@ -25,6 +25,7 @@ SlurmdSpoolDir=$PWD/spool-%n
 SlurmdPidFile=$PWD/%n.pid
 ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
 SlurmdParameters=config_overrides
 NodeName=a NodeHostname=localhost Port=7001 CPUs=2
 NodeName=b NodeHostname=localhost Port=7002 CPUs=3
@@ -89,9 +90,10 @@ try "A job that is cancelled" CANCELLED "" 'scancel $job'
 try "A job that runs out of time" TIMEOUT "" 'scontrol update job=$job EndTime=now+1seconds'
 
 # `tenure scale`, with the commands of deploy/pools.toml and machines of one CPU.
-sed -e '/^name = "slurm-gpu"/,$d' -e 's/32/1/g; s/160GiB/1MiB/; s/^max = 200/max = 4/; s/exit 120/exit 2/' <<<"$pools" | sed '$d' >pools.toml
+sed -e '/^name = "slurm-gpu"/,$d' -e 's/32/1/g; s/ --mem=240G//; s/160GiB/1MiB/; s/^max = 200/max = 4/; s/exit 120/exit 2/' <<<"$pools" | sed '$d' >pools.toml
 export TENURE_TOKEN=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n') TENURE_ADDRESS=10.0.0.1:7411
-tenure head --host 10.0.0.1 >job.log 2>&1 &
+rm -f job.log
+tenure head --host 10.0.0.1 >>job.log 2>&1 &
 tenure scale pools.toml --every 1 >>job.log 2>&1 &
 python - <<'END' || fail "A job that scales"
 import pathlib, time, tenure
