@@ -64,6 +64,8 @@ fn parse(text: &str) -> Result<Vec<Pool>, String> {
             "line {}: {}",
             1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
             why.trim_end()
+                .replace("expected f64", "expected a number")
+                .replace("expected u64", "expected a whole number")
         )
     };
     let file: File =
@@ -109,6 +111,8 @@ impl Entry {
         if start.trim().is_empty() || count.trim().is_empty() {
             return Err("`start` and `count` must each have a command".into());
         }
+        // The shell would take a Windows line end for a part of a word.
+        let [start, count] = [start, count].map(|it| it.replace("\r\n", "\n"));
         Ok(Pool { name, offer, max, start, count })
     }
 }
@@ -129,8 +133,10 @@ mod tests {
     }
 
     #[test]
-    fn the_shipped_example_is_sound() {
-        assert_eq!(parse(include_str!("../../../../deploy/pools.toml")).unwrap().len(), 3);
+    fn the_shipped_example_is_sound_and_reads_the_same_as_windows_saves_it() {
+        let example = include_str!("../../../../deploy/pools.toml");
+        assert_eq!(parse(example).unwrap().len(), 3);
+        assert_eq!(parse(&example.replace('\n', "\r\n")), parse(example));
     }
 
     #[test]
