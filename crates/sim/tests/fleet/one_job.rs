@@ -74,12 +74,9 @@ fn what_a_call_costs_its_owner() {
         };
         println!("{case:?}");
         Night::run(case, |phase| {
-            let cpu = (0..number("REPLAYS", "3") as usize).map(|_| phase.time_replay()).min();
+            let replays = (0..number("REPLAYS", "3") as usize).map(|_| phase.replay());
+            let Replay { cpu, visits, sent, writes } = replays.min_by_key(|it| it.cpu).expect("there is one");
             let each = |count: usize| count as f64 / phase.items as f64;
-            let (mut sent, mut writes) = (0, 0);
-            let visits = work::count_visits(|| {
-                (sent, writes) = replay(&mut phase.before.clone(), phase.turns.clone())
-            });
             let received = phase.turns.iter().map(|(_, event)| match event {
                 Some(Event::Received { messages, .. }) => messages.len(),
                 _ => 0,
@@ -88,7 +85,7 @@ fn what_a_call_costs_its_owner() {
                 "{:>6}: {:6.2} us, {:5.0} visits, {:.2} polls, {:.2} messages in, {:.2} out in {:.2} writes, for each of {}; \
                  {:.2?} for a limit of {:.2?}",
                 phase.name,
-                each(cpu.unwrap_or_default().as_micros() as usize),
+                each(cpu.as_micros() as usize),
                 each(visits as usize),
                 each(phase.turns.iter().filter(|(_, event)| event.is_none()).count()),
                 each(received.sum()),
@@ -102,35 +99,39 @@ fn what_a_call_costs_its_owner() {
     }
 }
 
-impl Phase {
-    fn time_replay(&self) -> Duration {
-        let name_thread = |name| std::fs::write("/proc/thread-self/comm", name).expect("Linux allows it");
-        let (mut core, turns) = (self.before.clone(), self.turns.clone());
-        name_thread(self.name);
-        let began = cpu_time();
-        replay(&mut core, turns);
-        let took = cpu_time() - began;
-        name_thread("fleet");
-        took
-    }
+#[derive(Default)]
+struct Replay {
+    cpu: Duration,
+    visits: u64,
+    /// How many messages the owner sent, and in how many batches.
+    sent: usize,
+    writes: usize,
 }
 
-/// Returns how many messages it sent, and in how many batches.
-#[inline(never)]
-fn replay(core: &mut Node, turns: Vec<Turn>) -> (usize, usize) {
-    let (mut effects, mut sent, mut writes) = (Vec::new(), 0, 0);
-    for (now, event) in turns {
-        match event {
-            Some(event) => core.handle(now, event),
-            None => _ = core.poll(now, &mut effects),
-        }
-        for effect in effects.drain(..) {
-            if let Effect::Send { messages, .. } = effect {
-                (sent, writes) = (sent + messages.len(), writes + 1);
+impl Phase {
+    fn replay(&self) -> Replay {
+        let name_thread = |name| std::fs::write("/proc/thread-self/comm", name).expect("Linux allows it");
+        let (mut core, turns) = (self.before.clone(), self.turns.clone());
+        let (mut replay, mut effects) = (Replay::default(), Vec::new());
+        name_thread(self.name);
+        let began = cpu_time();
+        let visits = work::count_visits(|| {
+            for (now, event) in turns {
+                match event {
+                    Some(event) => core.handle(now, event),
+                    None => _ = core.poll(now, &mut effects),
+                }
+                for effect in effects.drain(..) {
+                    if let Effect::Send { messages, .. } = effect {
+                        (replay.sent, replay.writes) = (replay.sent + messages.len(), replay.writes + 1);
+                    }
+                }
             }
-        }
+        });
+        let cpu = cpu_time() - began;
+        name_thread("fleet");
+        Replay { cpu, visits, ..replay }
     }
-    (sent, writes)
 }
 
 /// This thread's, so that other load on the machine does not count.
