@@ -121,7 +121,8 @@ mod tests {
     fn only_the_threads_own_cpus_count() {
         let mut cpus = CpuSet::new();
         [1, 2].into_iter().for_each(|cpu| cpus.set(cpu));
-        let proc_stat = "cpu  9 9 9 777 9\ncpu0 3 3 3 700 3\ncpu1 3 3 3 70 3\ncpu2 3 3 3 7 3\nintr 1 2 3 4 5\n";
+        let proc_stat =
+            "cpu  9 9 9 777 9\ncpu0 3 3 3 700 3\ncpu1 3 3 3 70 3\ncpu2 3 3 3 7 3\nintr 1 2 3 4 5\n";
         assert_eq!(idle_ticks(proc_stat, &cpus), 77);
     }
 }

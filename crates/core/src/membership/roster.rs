@@ -4,12 +4,12 @@
 //! order, and nobody's old news can revive a dead incarnation. Nor can it once the verdict is forgotten,
 //! since that happens only below the [`Horizon`], where whoever is not listed as alive is dead.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use super::changelog::{Changelog, Position};
-use crate::{Horizon, Incarnation, Member, NodeId, Peer, Profile, RosterRecord, Verdict};
+use crate::{Horizon, Incarnation, Member, NodeId, NodeMap, Peer, Profile, RosterRecord, Verdict};
 
 /// The profiles of this many forgotten nodes are kept, in case they were only silent.
 const FORGOTTEN_LIMIT: usize = 4096;
@@ -20,7 +20,9 @@ const MOST_RUNNERS_SWEPT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Roster {
-    members: BTreeMap<NodeId, Member>,
+    members: NodeMap<Member>,
+    /// Those of them that have a verdict. Every source of every input is looked up here, and it is nearly always small.
+    dead: BTreeSet<NodeId>,
     /// The live members that have no profile yet.
     unconfirmed: BTreeSet<NodeId>,
     /// The live members that are not in their first incarnation.
@@ -116,6 +118,11 @@ impl Roster {
         }
         self.has_sites |= news.profile.as_ref().is_some_and(|it| !it.site.is_empty());
         self.long_dead.remove(&node);
+        if news.verdict.is_some() {
+            self.dead.insert(node);
+        } else {
+            self.dead.remove(&node);
+        }
         self.runners += usize::from(is_live_runner(&news));
         self.runners -= usize::from(self.members.insert(node, news).as_ref().is_some_and(is_live_runner));
         Some(Change { died, joined })
@@ -154,6 +161,7 @@ impl Roster {
         for Incarnation { node, .. } in covered {
             if !self.long_dead.insert(node) && !is_needed(node) {
                 self.long_dead.remove(&node);
+                self.dead.remove(&node);
                 let dead = self.members.remove(&node).expect("it is among the dead");
                 if dead.verdict == Some(Verdict::Silent) {
                     self.forgotten.push_back((node, dead.profile));
@@ -216,7 +224,7 @@ impl Roster {
 
     /// A node that is not known is not dead.
     pub fn is_dead(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|member| member.verdict.is_some())
+        self.dead.contains(&node)
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
@@ -252,7 +260,7 @@ impl Roster {
     }
 
     fn dead(&self) -> impl Iterator<Item = Incarnation> {
-        self.members().filter(|member| member.verdict.is_some()).map(|member| member.peer.incarnation)
+        self.dead.iter().map(|node| self.members[node].peer.incarnation)
     }
 }
 

@@ -13,10 +13,12 @@
 //! nobody (`isolation.rs`).
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 
 use super::inbound_lag::InboundLag;
 use super::isolation::Isolation;
@@ -48,7 +50,9 @@ const SUSPECT_IN_OVERLOAD_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Suspicion {
-    watches: BTreeMap<NodeId, Watch>,
+    watches: FxHashMap<NodeId, Watch>,
+    /// Every source of every input is looked up here, and it is nearly always empty.
+    suspects: BTreeSet<NodeId>,
     /// When each peer was last heard.
     last_heard: Map<NodeId, Time>,
     inbound_lag: InboundLag,
@@ -80,7 +84,7 @@ struct Watch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Waiting,
-    Pinged { at: Time, is_suspect: bool },
+    Pinged { at: Time },
 }
 
 /// The peers whose silence has just grown long enough for something to be done.
@@ -124,7 +128,7 @@ impl Suspicion {
     /// The node has been pinged only to see whether it answers. It had no ping to answer before.
     pub fn on_called(&mut self, node: NodeId, now: Time) {
         let watch = self.watches.entry(node).or_insert(Watch { is_needed: false, ..Watch::new(now) });
-        watch.stage = Stage::Pinged { at: now, is_suspect: false };
+        watch.stage = Stage::Pinged { at: now };
     }
 
     fn is_pinged(&self, node: NodeId) -> bool {
@@ -164,23 +168,18 @@ impl Suspicion {
         } else {
             self.reassure(node);
         }
-        let Some(Watch {
-            silent_since,
-            talking_until,
-            is_refused,
-            stage: Stage::Pinged { is_suspect, .. },
-            ..
-        }) = self.watches.get_mut(&node)
+        let Some(Watch { silent_since, talking_until, is_refused, stage: Stage::Pinged { .. }, .. }) =
+            self.watches.get_mut(&node)
         else {
             return false;
         };
         (*silent_since, *talking_until, *is_refused) = (now, now + LONG_INBOUND_LAG, false);
-        std::mem::take(is_suspect)
+        self.suspects.remove(&node)
     }
 
     /// Returns whether the answer was so late that the node is to be pinged again.
     pub fn on_pong(&mut self, node: NodeId, now: Time) -> bool {
-        let Some(Watch { unproven_since, stage: Stage::Pinged { at, .. }, .. }) = self.watches.get_mut(&node)
+        let Some(Watch { unproven_since, stage: Stage::Pinged { at }, .. }) = self.watches.get_mut(&node)
         else {
             return false;
         };
@@ -195,6 +194,7 @@ impl Suspicion {
             }
         } else {
             self.watches.remove(&node);
+            self.suspects.remove(&node);
         }
         is_stale
     }
@@ -218,6 +218,7 @@ impl Suspicion {
     /// One of the two nodes has died.
     pub fn forget(&mut self, node: NodeId) {
         self.last_heard.remove(&node);
+        self.suspects.remove(&node);
         self.watches.remove(&node);
     }
 
@@ -226,21 +227,16 @@ impl Suspicion {
         let watch = self.watches.entry(node).or_insert(Watch::new(now));
         watch.is_refused = true;
         let mut overdue = Overdue::default();
-        let at = match watch.stage {
-            Stage::Pinged { is_suspect: true, .. } => return overdue,
-            Stage::Pinged { at, .. } => at,
-            Stage::Waiting => {
-                overdue.to_ping.push(node);
-                now
-            }
-        };
-        watch.stage = Stage::Pinged { at, is_suspect: true };
-        overdue.suspected.push(node);
+        if watch.stage == Stage::Waiting {
+            watch.stage = Stage::Pinged { at: now };
+            overdue.to_ping.push(node);
+        }
+        overdue.suspected.extend(self.suspects.insert(node).then_some(node));
         overdue
     }
 
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.watches.get(&node).is_some_and(Watch::is_suspect)
+        self.suspects.contains(&node)
     }
 
     /// Whether a suspect may only have stalled, so that its results are worth waiting for.
@@ -256,7 +252,7 @@ impl Suspicion {
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = NodeId> {
-        self.watches.iter().filter(|(_, watch)| watch.is_suspect()).map(|(&node, _)| node)
+        self.suspects.iter().copied()
     }
 
     /// How long the node has been silent while something was expected of it.
@@ -269,11 +265,15 @@ impl Suspicion {
     /// Those that may have been dead for this long, whatever has been heard from them since. A node that is behind
     /// first reads on through what a peer has sent.
     pub fn unproven_for(&self, span: Duration, now: Time) -> impl Iterator<Item = NodeId> {
-        self.watches
-            .iter()
-            .filter(move |(_, watch)| now - watch.unproven_since >= span)
-            .filter(move |(_, watch)| !self.inbound_lag.is_behind(now) || now >= watch.talking_until)
-            .map(|(&node, _)| node)
+        let is_read = |watch: &Watch| !self.inbound_lag.is_behind(now) || now >= watch.talking_until;
+        self.watched_if(|watch| now - watch.unproven_since >= span && is_read(watch)).into_iter()
+    }
+
+    /// In order.
+    fn watched_if(&self, is_wanted: impl Fn(&Watch) -> bool) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.watches.iter().filter(|(_, it)| is_wanted(it)).map(|(&node, _)| node).collect();
+        nodes.sort_unstable();
+        nodes
     }
 
     /// How long the node has left a ping unanswered. Unlike its silence, that also grows while only this node is muted.
@@ -283,8 +283,7 @@ impl Suspicion {
 
     /// Those to ask the head about.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        let unproven = self.watches.iter().filter(move |(_, it)| now - it.unproven_since >= ASK_HEAD_AFTER);
-        unproven.map(|(&node, _)| node)
+        self.watched_if(|watch| now - watch.unproven_since >= ASK_HEAD_AFTER).into_iter()
     }
 
     /// The head would give its verdict in time if the node died. That is believed until the head counts as absent. It
@@ -369,21 +368,20 @@ impl Suspicion {
                 Stage::Waiting if is_ping_due => {
                     // However late the ping is, it gets its full time to be answered.
                     watch.silent_since = watch.silent_since + silence.saturating_sub(PING_AFTER);
-                    watch.stage = Stage::Pinged { at: now, is_suspect: false };
+                    watch.stage = Stage::Pinged { at: now };
                     overdue.to_ping.push(node);
                 }
-                Stage::Pinged { is_suspect: is_suspect @ false, .. }
-                    if silence >= timeout
-                        && watch.is_needed
-                        && now >= watch.excused_until
-                        && overdue.suspected.len() < most_suspected =>
+                Stage::Pinged { .. }
+                    if silence >= timeout && watch.is_needed && now >= watch.excused_until =>
                 {
-                    *is_suspect = true;
-                    overdue.suspected.push(node);
+                    overdue.suspected.extend((!self.suspects.contains(&node)).then_some(node));
                 }
                 _ => {}
             }
         }
+        overdue.suspected.sort_unstable();
+        overdue.suspected.truncate(most_suspected);
+        self.suspects.extend(&overdue.suspected);
         overdue
     }
 
@@ -394,7 +392,9 @@ impl Suspicion {
         let Some(cut) = isolation.short_cut(now) else { return };
         // The cut is no excuse for a peer that had fallen silent before.
         let mut explains_all = true;
-        for watch in self.watches.values_mut().filter(|watch| watch.is_needed && !watch.is_suspect()) {
+        let needed =
+            self.watches.iter_mut().filter(|(node, it)| it.is_needed && !self.suspects.contains(node));
+        for (_, watch) in needed {
             if watch.unproven_since + HEARTBEAT > cut.start {
                 watch.excused_until = watch.excused_until.max(cut.end);
             } else {
@@ -472,10 +472,6 @@ impl Watch {
             is_refused: false,
             stage: Stage::Waiting,
         }
-    }
-
-    fn is_suspect(&self) -> bool {
-        matches!(self.stage, Stage::Pinged { is_suspect: true, .. })
     }
 }
 

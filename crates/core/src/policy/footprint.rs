@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::{NodeId, ResultId};
+use crate::{NodeId, NodeList, ResultId};
 
 /// About half of a 10 Gbit/s link.
 const BYTES_PER_US: u64 = 500;
@@ -90,7 +90,7 @@ impl ExpectedCopies {
 
     /// Whether the node has the value, or will have.
     pub fn is_on(&self, (part, copies): &Located, node: NodeId) -> bool {
-        copies.contains(&node) || self.contains(part.result, node)
+        NodeList::is_among(copies, node) || self.contains(part.result, node)
     }
 
     /// A few nodes that have or will have some of these values, which are sorted with the heaviest first.

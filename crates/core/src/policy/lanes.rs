@@ -8,13 +8,13 @@ use std::ops::{AddAssign, SubAssign};
 use std::sync::Arc;
 
 use super::{Constraints, Footprint};
-use crate::{AttemptId, FunctionId, JobId, Map, NodeId, NodePool, Outcome, TaskId, Template};
+use crate::{AttemptId, FunctionId, JobId, Map, NodeMap, NodePool, Outcome, TaskId, Template};
 
 /// A longer lane would cost more to hand back, and gain nothing: it is topped up when half has run.
 const LANE_LIMIT: u32 = 64;
 
 /// Only the nodes that have attempts outstanding.
-pub(crate) type Outstanding = BTreeMap<NodeId, Lanes>;
+pub(crate) type Outstanding = NodeMap<Lanes>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lanes {
@@ -362,7 +362,7 @@ fn sorted(attempts: impl Iterator<Item = (AttemptId, TaskId)>) -> Vec<(AttemptId
 mod tests {
     use super::*;
     use crate::fixtures::template;
-    use crate::{OwnerId, ProcessId, Reach, Resources, Seq, TaskSeq, UNIT};
+    use crate::{NodeId, OwnerId, ProcessId, Reach, Resources, Seq, TaskSeq, UNIT};
 
     #[test]
     fn a_follower_is_not_kept_from_the_nodes_that_failed_its_leader() {

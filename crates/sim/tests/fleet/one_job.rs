@@ -74,7 +74,9 @@ fn what_a_call_costs_its_owner() {
         };
         println!("{case:?}");
         Night::run(case, |phase| {
-            let replays = (0..number("REPLAYS", "3") as usize).map(|_| phase.replay());
+            // A new thread has a heap of its own, which the fleet has not fragmented.
+            let replay = |_| std::thread::scope(|scope| scope.spawn(|| phase.replay()).join().expect("it ends"));
+            let replays = (0..number("REPLAYS", "3") as usize).map(replay);
             let Replay { cpu, visits, sent, writes } = replays.min_by_key(|it| it.cpu).expect("there is one");
             let each = |count: usize| count as f64 / phase.items as f64;
             let received = phase.turns.iter().map(|(_, event)| match event {

@@ -57,7 +57,7 @@ pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, ser
     on_copied(state, heir, copy, cx);
     let is_staying = is_listed(state, copy, heir) && !services.placement.is_draining(heir);
     if is_staying {
-        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
+        state.results.stored_as(copy).expect("it is listed").copies.put_first(heir);
     }
     seconds::on_adopted(state, heir, copy, services);
     if is_staying && !state.seconds.is_replacing(seq) {

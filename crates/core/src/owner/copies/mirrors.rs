@@ -167,7 +167,7 @@ pub(in crate::owner) fn on_answer(
     if is_taken && kept_copy(state, seq, services) == Some(copy) {
         let Services { cx, .. } = services;
         state.mirrors.holders.insert(seq, node);
-        state.results.stored_as(copy).expect("it is kept").copies.sort_by_key(|&each| each != cx.me.node);
+        state.results.stored_as(copy).expect("it is kept").copies.put_first(cx.me.node);
         cx.send(node, Message::Spare(copy));
     }
     advance(state, services);

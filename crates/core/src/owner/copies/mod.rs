@@ -81,7 +81,7 @@ pub(super) fn add_lasting(state: &mut OwnerState, copy: CopyId, node: NodeId, cx
     // The newcomer is known to be alive. But if it was listed, word that it is spare may be on its way to it.
     let is_relied_on = node == me || (!was_listed && (has_recipe || first != me));
     if is_relied_on {
-        stored.copies.sort_by_key(|&each| each != node);
+        stored.copies.put_first(node);
     } else if cx.suspicion.is_suspect(first) {
         return;
     }

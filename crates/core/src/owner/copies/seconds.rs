@@ -402,7 +402,7 @@ pub(super) fn on_answer(
     }
     if goal == Goal::HandOn && super::is_first(state, seq, me) {
         // The two change places, so that the owner's copy is a second one, which can move.
-        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&each| each != node);
+        state.results.stored_as(copy).expect("it is listed").copies.put_first(node);
         services.store.demote_to_second(copy);
         replace_second(state, copy, me, &mut services.cx);
         requests::ask(state, seq, CopyPurpose::First, node, &mut services.cx);
@@ -477,7 +477,7 @@ fn crowd_out_first(state: &mut OwnerState, node: NodeId, copy: CopyId, services:
         if state.seconds.efforts.get(&seq).is_some_and(|effort| effort.goal == Goal::Vacate(second)) {
             return;
         }
-        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&each| each != second);
+        state.results.stored_as(copy).expect("it is listed").copies.put_first(second);
         state.results.set_second(seq, node);
         relocate(state, seq, services);
     } else if !state.seconds.efforts.contains_key(&seq) {

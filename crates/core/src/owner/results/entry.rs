@@ -3,10 +3,10 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::{Blob, Checksum, Digest, Failure, NodeId, Renames, ResultId, SiteId};
+use crate::{Blob, Checksum, Digest, Failure, NodeId, NodeList, Renames, ResultId, SiteId};
 
 #[derive(Clone, Debug)]
 pub(in crate::owner) struct Entry {
@@ -89,7 +89,7 @@ pub(in crate::owner) struct Stored {
     pub checksum: Checksum,
     pub size: u64,
     /// Never empty.
-    pub copies: SmallVec<[NodeId; 2]>,
+    pub copies: NodeList,
     /// Those of them that are on disks that hang. It is boxed because there is hardly ever one.
     stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
     /// A rebuild has not matched, or has lately failed. So if these copies are on suspects, wait to see what becomes of them.
@@ -149,7 +149,7 @@ impl Stored {
         Box::new(Self {
             checksum,
             size,
-            copies: smallvec![node],
+            copies: NodeList::of(node),
             stuck: None,
             is_irreplaceable: false,
             is_being_replaced: false,
@@ -170,6 +170,9 @@ impl Stored {
     }
 
     pub fn set_stuck(&mut self, node: NodeId, is_stuck: bool) {
+        if self.stuck.is_none() && !is_stuck {
+            return;
+        }
         let others = self.stuck.iter().flat_map(|stuck| stuck.iter()).copied().filter(|&each| each != node);
         let stuck: SmallVec<_> = others.chain(is_stuck.then_some(node)).collect();
         self.stuck = (!stuck.is_empty()).then(|| Box::new(stuck));

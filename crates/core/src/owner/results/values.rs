@@ -127,8 +127,7 @@ impl Results {
         let seq = copy.result.seq;
         let Some(stored) = self.stored_as(copy) else { return cx.send(node, Message::Free(copy)) };
         stored.set_stuck(node, false);
-        if !stored.copies.contains(&node) {
-            stored.copies.push(node);
+        if stored.copies.insert(node) {
             self.copies.insert(node, seq);
         }
         if !self.is_held(seq) {
@@ -162,7 +161,7 @@ impl Results {
 
     pub fn free_copies(&mut self, seq: Seq, mut is_freed: impl FnMut(NodeId) -> bool, cx: &mut Context) {
         let Some(Stored { checksum, size, copies, .. }) = self.entry(seq).stored().cloned() else { return };
-        for node in copies.into_iter().filter(|&node| is_freed(node)) {
+        for node in copies.iter().copied().filter(|&node| is_freed(node)) {
             self.forget_copy(seq, node);
             cx.free(node, self.copy(seq, checksum), size);
         }
@@ -183,7 +182,7 @@ impl Results {
     fn forget_copy(&mut self, seq: Seq, node: NodeId) {
         let entry = self.entry(seq);
         let stored = entry.stored_mut().expect("a listed copy is of a stored value");
-        stored.copies.retain(|each| *each != node);
+        stored.copies.remove(node);
         stored.set_stuck(node, false);
         if stored.copies.is_empty() {
             entry.value = Value::Absent;
