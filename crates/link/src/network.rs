@@ -1,7 +1,7 @@
 //! A node's end of the network: it carries out the core's network effects, and yields their events.
 //!
-//! Control links and the head's connection are tasks on the runtime of the node's loop, so a message
-//! passes between the core and the socket on one thread. Strangers, tunnels and bulk bytes are kept
+//! The first few control links are tasks on the runtime of the node's loop, so a message
+//! passes between the core and the socket on one thread. Other links, strangers, tunnels and bulk bytes are kept
 //! off that thread. No method here waits, so the loop must yield to its runtime for links to move.
 
 use std::net::{IpAddr, SocketAddr};
@@ -39,6 +39,9 @@ use crate::{
 
 /// How long a stopping node waits for its goodbyes to go out.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// One loop cannot keep more of them busy.
+const MOST_LINK_THREADS: usize = 3;
 
 pub struct NetworkOptions {
     pub id: NodeId,
@@ -110,6 +113,8 @@ impl Network {
             }
         };
         let cores = thread::available_parallelism().map_err(BindError::Threads)?.get();
+        // The loop and the caller need a core each.
+        let link_threads = (cores / 2).saturating_sub(1).min(MOST_LINK_THREADS);
         let background = Background::start("tenure-bulk", (cores / 4).clamp(2, 6))?;
         // A transfer that waits for the disk asks Tokio for another thread. If none can be started, Tokio panics unless
         // it already has one for blocking work.
@@ -144,7 +149,7 @@ impl Network {
             address,
             inbox,
             dead: Departed::default(),
-            links: Links::new(address, router.clone()),
+            links: Links::new(address, router.clone(), link_threads),
             downloads: Downloads::new(background.handle().clone(), router.clone(), arena),
             uploads: FxHashMap::default(),
             head,
@@ -172,7 +177,7 @@ impl Network {
         self.background.handle().spawn(callback::keep_checking(self.id, self.address, self.router.clone()));
     }
 
-    pub fn send(&mut self, from: Incarnation, to: Peer, messages: &[Message]) {
+    pub fn send(&mut self, from: Incarnation, to: Peer, messages: Vec<Message>) {
         if !self.is_dead(from) && !self.is_dead(to.incarnation) {
             self.links.send(from, to, messages);
         }
@@ -222,6 +227,11 @@ impl Network {
     /// Why the last dial to the head failed, unless one has succeeded since.
     pub fn head_trouble(&self) -> Option<String> {
         self.head.trouble.clone()
+    }
+
+    /// How long a peer's message may have been waiting in its socket. Call it on every turn.
+    pub fn inbound_lag(&mut self, now: Instant) -> Duration {
+        self.links.inbound_lag(now)
     }
 
     /// How long this node has kept a dial waiting for its turn. That time is not the peer's silence.
@@ -279,7 +289,8 @@ impl Network {
 
     /// Gives what has been sent a moment to go out, and then stops.
     pub async fn close(self) {
-        let Self { links, inbox, head: HeadLine { inbox: from_head, task, sender, _stop, .. }, .. } = self;
+        let Self { mut links, inbox, head: HeadLine { inbox: from_head, task, sender, _stop, .. }, .. } =
+            self;
         drop((inbox, from_head, sender, _stop));
         let mut tasks = links.close();
         tasks.push(task);

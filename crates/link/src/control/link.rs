@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_core::{Event, NodeId, Peer};
+use tenure_core::{Event, Message, NodeId, Peer};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::{debug, warn};
@@ -36,7 +36,7 @@ const ACK_DELAY: Duration = Duration::from_millis(400);
 const ACK_BYTES: usize = 1 << 20;
 
 pub(super) enum Command {
-    Send(Bytes),
+    Send(Vec<Message>),
     Answer { call: Box<Call>, generation: u64 },
 }
 
@@ -152,10 +152,10 @@ impl Link {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Send(batch) => {
+            Command::Send(messages) => {
                 self.last_used = Instant::now();
                 self.redials.on_sent(self.last_used);
-                self.ledger.push(batch);
+                batch::encode(&messages).for_each(|batch| self.ledger.push(batch));
                 if self.connection.is_none() {
                     self.dial_if_due(self.last_used);
                 }

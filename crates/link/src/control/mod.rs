@@ -2,49 +2,57 @@
 //!
 //! A link is a [`Ledger`], and a task that finds connections for it. It lasts until either incarnation
 //! is forgotten. Its books cannot be started again, so a forgotten incarnation is never let back in.
+//!
+//! A node's first few links run on its loop's thread, where a lone message wakes nobody else. Any more run on
+//! other threads, since a driver with hundreds would spend much of its loop on their sockets. See `journal/owner-threads.md`.
 
 pub mod batch;
 mod ledger;
 mod link;
+mod table;
+mod thread;
 mod users;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 pub use ledger::{Header, Ledger, SEGMENT_BYTES, Segment};
 use rustc_hash::FxHashMap;
 use tenure_core::{Incarnation, Message, Peer};
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use self::link::{Command, Link};
+use self::link::Command;
+use self::table::{LinkId, Table};
+use self::thread::{LinkThread, Order};
+use crate::InboundLagGauge;
 use crate::listener::Call;
 use crate::route::Router;
 
-/// Every link of one node. Their tasks run on the runtime of its loop.
-pub(crate) struct Links {
-    address: SocketAddr,
-    router: Arc<Router>,
-    /// By this node's incarnation, and the peer's.
-    open: FxHashMap<(Incarnation, Incarnation), OpenLink>,
-}
+const LINKS_ON_THE_LOOP: usize = 8;
 
-struct OpenLink {
-    /// The loop must never wait, so what bounds this queue is the core's windows.
-    commands: mpsc::UnboundedSender<Command>,
-    task: JoinHandle<()>,
+/// Every link of one node.
+pub(crate) struct Links {
+    on_loop: Table,
+    inbound_lag: InboundLagGauge,
+    /// Each is started for its first link.
+    threads: Vec<LinkThread>,
+    most_threads: usize,
+    /// The thread of each open link, unless that is the loop's.
+    places: FxHashMap<LinkId, Option<usize>>,
 }
 
 impl Links {
-    pub(crate) fn new(address: SocketAddr, router: Arc<Router>) -> Self {
-        Self { address, router, open: FxHashMap::default() }
+    /// Call it within the runtime of the node's loop.
+    pub(crate) fn new(address: SocketAddr, router: Arc<Router>, most_threads: usize) -> Self {
+        let (on_loop, inbound_lag) = (Table::new(address, router), InboundLagGauge::new(Handle::current()));
+        Self { on_loop, inbound_lag, threads: Vec::new(), most_threads, places: FxHashMap::default() }
     }
 
-    pub(crate) fn send(&mut self, from: Incarnation, to: Peer, messages: &[Message]) {
+    pub(crate) fn send(&mut self, from: Incarnation, to: Peer, messages: Vec<Message>) {
         assert_ne!(from.node, to.incarnation.node, "a node's messages to itself never leave the core");
-        for batch in batch::encode(messages) {
-            self.tell(from, to, Command::Send(batch));
-        }
+        self.tell(from, to, Command::Send(messages));
     }
 
     pub(crate) fn answer(&mut self, call: Box<Call>, from: Peer, to: Incarnation, generation: u64) {
@@ -52,23 +60,47 @@ impl Links {
     }
 
     pub(crate) fn forget(&mut self, is_dead: impl Fn(Incarnation) -> bool) {
-        for (_, link) in self.open.extract_if(|&(ours, theirs), _| is_dead(ours) || is_dead(theirs)) {
-            link.task.abort();
+        for (id, place) in self.places.extract_if(|&(ours, theirs), _| is_dead(ours) || is_dead(theirs)) {
+            match place {
+                Some(thread) => self.threads[thread].order(Order::Forget(id)),
+                None => self.on_loop.forget(id),
+            }
         }
     }
 
-    /// Tells every link to send what it has and close, and returns their tasks.
-    pub(crate) fn close(self) -> Vec<JoinHandle<()>> {
-        self.open.into_values().map(|link| link.task).collect()
+    /// Tells every link to send what it has and close, and returns the tasks to wait for. Keep `self` until then.
+    pub(crate) fn close(&mut self) -> Vec<JoinHandle<()>> {
+        self.on_loop.close().into_iter().chain(self.threads.iter().map(LinkThread::close)).collect()
+    }
+
+    /// How long a message may have been waiting in its socket.
+    pub(crate) fn inbound_lag(&mut self, now: Instant) -> Duration {
+        let elsewhere = self.threads.iter_mut().map(|thread| thread.inbound_lag.measure(now));
+        elsewhere.fold(self.inbound_lag.measure(now), Duration::max)
     }
 
     fn tell(&mut self, ours: Incarnation, peer: Peer, command: Command) {
-        let link = self.open.entry((ours, peer.incarnation)).or_insert_with(|| {
-            let (commands, queue) = mpsc::unbounded_channel();
-            let link =
-                Link::new(Peer { incarnation: ours, address: self.address }, peer, self.router.clone());
-            OpenLink { commands, task: tokio::spawn(link.run(queue)) }
+        let id = (ours, peer.incarnation);
+        let place = self.places.get(&id).copied().unwrap_or_else(|| {
+            let place = self.choose_thread();
+            *self.places.entry(id).or_insert(place)
         });
-        assert!(link.commands.send(command).is_ok(), "a link's task lasts as long as it is open");
+        match place {
+            Some(thread) => self.threads[thread].order(Order::Tell(ours, peer, command)),
+            None => self.on_loop.tell(ours, peer, command),
+        }
+    }
+
+    fn choose_thread(&mut self) -> Option<usize> {
+        if self.on_loop.len() < LINKS_ON_THE_LOOP {
+            return None;
+        }
+        if self.threads.len() < self.most_threads {
+            match LinkThread::start(self.on_loop.sibling()) {
+                Ok(thread) => self.threads.push(thread),
+                Err(_) => self.most_threads = self.threads.len(),
+            }
+        }
+        self.places.len().checked_rem(self.threads.len())
     }
 }

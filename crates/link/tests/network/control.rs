@@ -278,3 +278,26 @@ async fn links_that_must_dial_again_take_turns_and_hold_up_no_first_dial() {
     tokio::time::sleep(Duration::from_millis(200)).await;
     assert!(calls_open.load(Ordering::Relaxed) <= 2 * AT_ONCE);
 }
+
+/// Most of these links run on other threads than the loop's.
+#[tokio::test]
+async fn many_links_keep_their_order_and_send_their_last_words() {
+    let (mut hub, mut peers) = (Node::start(), Vec::from_iter((0..20).map(|_| Node::start())));
+    for number in 0..50 {
+        peers.iter().for_each(|peer| hub.send(peer.peer, numbered(number)));
+        peers.iter().for_each(|peer| peer.send(hub.peer, numbered(number)));
+    }
+    let mut counts = std::collections::BTreeMap::new();
+    for _ in 0..50 * peers.len() {
+        let Event::Received { from, messages, .. } = hub.event().await else { panic!("a link broke") };
+        let count = counts.entry(from.incarnation).or_insert(0);
+        assert_eq!(messages, numbered(std::mem::replace(count, *count + 1)));
+    }
+    peers.iter().for_each(|peer| hub.send(peer.peer, numbered(50)));
+    drop(hub);
+    for peer in &mut peers {
+        for number in 0..=50 {
+            assert_eq!(peer.received().await, numbered(number));
+        }
+    }
+}

@@ -106,7 +106,7 @@ impl Node {
 
     pub fn send(&self, to: Peer, messages: Vec<Message>) {
         let from = self.peer.incarnation;
-        self.effect(move |network| network.send(from, to, &messages));
+        self.effect(move |network| network.send(from, to, messages));
     }
 
     pub async fn notice(&mut self) -> Notice {
