@@ -271,7 +271,8 @@ impl Suspicion {
 
     /// In order.
     fn watched_if(&self, is_wanted: impl Fn(&Watch) -> bool) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.watches.iter().filter(|(_, it)| is_wanted(it)).map(|(&node, _)| node).collect();
+        let mut nodes: Vec<_> =
+            self.watches.iter().filter(|(_, it)| is_wanted(it)).map(|(&node, _)| node).collect();
         nodes.sort_unstable();
         nodes
     }

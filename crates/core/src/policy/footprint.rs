@@ -12,11 +12,17 @@ use smallvec::SmallVec;
 
 use crate::{NodeId, NodeList, ResultId};
 
+/// Smaller inputs are as cheap to fetch as to go to.
+pub(crate) const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
+
 /// About half of a 10 Gbit/s link.
 const BYTES_PER_US: u64 = 500;
 
 /// A task is placed by comparing this many nodes, taken from the holders of this many of its heaviest values.
 const CANDIDATES: usize = 8;
+
+/// A part is negligible beside one that is this many times as heavy.
+const NEGLIGIBLE: u64 = 16;
 
 /// The heaviest part comes first.
 #[derive(Clone, Debug)]
@@ -49,10 +55,10 @@ impl Part {
 }
 
 impl Footprint {
-    /// Sorts `parts` too. `None` if there are none.
-    pub(super) fn of(parts: &mut [Located]) -> Option<Self> {
-        parts.sort_by_key(|(part, _)| Reverse(part.weight()));
-        (!parts.is_empty()).then(|| Self(parts.iter().map(|&(part, _)| part).collect()))
+    /// `None` if there are no parts.
+    pub(super) fn of<'a>(parts: impl Iterator<Item = &'a Located<'a>>) -> Option<Self> {
+        let mut parts = parts.map(|&(part, _)| part).peekable();
+        parts.peek().is_some().then(|| Self(parts.collect()))
     }
 
     pub(super) fn parts(&self) -> &[Part] {
@@ -114,6 +120,14 @@ impl ExpectedCopies {
     pub fn len(&self) -> usize {
         self.tasks.len()
     }
+}
+
+/// Sorts the parts, and leaves out those that are too light to sway a choice and already have many copies.
+pub(super) fn heaviest_first<'a, 'b>(parts: &'a mut [Located<'b>]) -> &'a [Located<'b>] {
+    parts.sort_by_key(|(part, _)| Reverse(part.weight()));
+    let least = parts.first().map_or(0, |(part, _)| part.weight() / NEGLIGIBLE);
+    let last = parts.iter().rposition(|(part, copies)| part.weight() >= least || copies.len() <= CANDIDATES);
+    &parts[..last.map_or(0, |last| last + 1)]
 }
 
 pub(super) fn bytes_moved_in(time: Duration) -> u64 {

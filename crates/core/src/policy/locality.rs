@@ -34,10 +34,18 @@ const COST_BETWEEN_SITES: u64 = 64;
 /// is not worth making is looked at again after the same time.
 const THEFT_DELAY: Duration = Duration::from_millis(5);
 
+/// With more queues than this, a round looks only at those whose nodes have changed. All are surveyed after a pause of this much
+/// for each, since a queue may also open when other nodes fill.
+const QUEUES_ALWAYS_SURVEYED: usize = 32;
+const SURVEY_PAUSE_FOR_EACH: Duration = Duration::from_micros(20);
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Locality {
     pub queues: NodeQueues,
     next_theft: Option<Time>,
+    /// The nodes that may have gained room or a queue since their queues were last looked at.
+    stirred: Vec<NodeId>,
+    next_survey: Time,
 }
 
 /// Whether a node has a copy of a value, as far as the owners here know.
@@ -54,6 +62,8 @@ pub(super) struct Kind<'a> {
     pub id: QueueId,
     pub request: Request<'a>,
     pub runs_for: Option<Duration>,
+    /// The same request with a deeper window, if so many tasks wait that no CPU would go short.
+    pub overfill: Option<Request<'a>>,
 }
 
 impl Locality {
@@ -88,7 +98,10 @@ impl Locality {
             let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
             let advice = if may_wait && is_worth_a_wait && can_be_waited_for(runner, kind, queued + 1, now) {
                 Advice::WaitFor(node)
-            } else if may_use && fleet.is_as_good(node, best, kind.request) {
+            } else if may_use
+                && (fleet.is_as_good(node, best, kind.request)
+                    || kind.overfill.is_some_and(|it| runner.takes(it)))
+            {
                 Advice::RunOn(node)
             } else {
                 return None;
@@ -96,6 +109,32 @@ impl Locality {
             Some(((cost, queued, runner.fill()), advice))
         });
         options.min_by_key(|(key, _)| *key).map_or(Advice::RunOn(best), |(_, advice)| advice)
+    }
+
+    pub fn stir(&mut self, node: NodeId) {
+        self.stirred.extend((!self.queues.is_empty()).then_some(node));
+    }
+
+    /// The queues that may have opened since this was last called.
+    pub fn queues_to_look_at(&mut self, now: Time) -> Vec<(QueueId, NodeId)> {
+        let count = self.queues.count();
+        if count <= QUEUES_ALWAYS_SURVEYED || now >= self.next_survey {
+            self.stirred.clear();
+            self.next_survey = now + SURVEY_PAUSE_FOR_EACH * count as u32;
+            return self.queues.ids();
+        }
+        let ids = |node| self.queues.classes().map(move |(id, _)| (id, node));
+        self.stirred.drain(..).flat_map(ids).collect()
+    }
+
+    /// When to look at the queues that rounds are passing over.
+    pub fn next_survey(&self) -> Option<Time> {
+        (self.queues.count() > QUEUES_ALWAYS_SURVEYED).then_some(self.next_survey)
+    }
+
+    /// A round has ended with queues still open.
+    pub fn survey_next_time(&mut self) {
+        self.next_survey = Time::default();
     }
 
     /// Whether [`Self::balance`] should be called now, for each class. Call it when no other task can be placed.
@@ -112,12 +151,14 @@ impl Locality {
     /// Lets each node that has a free CPU and no queue steal from the queue that has most work for each of its CPUs.
     pub fn balance(&mut self, kind: Kind, fleet: &Fleet, has_copy: HasCopy, now: Time) {
         let idle = fleet.with_free_cpu(kind.request).filter(|&node| self.queues.get(kind.id, node).is_none());
-        for thief in idle.collect::<Vec<_>>() {
+        let tasks = self.queues.class(kind.id).map_or(0, |class| class.len());
+        for thief in idle.take(tasks + 1).collect::<Vec<_>>() {
             let Some((victim, first, most)) = self.plan_theft(thief, kind, fleet, has_copy, now) else {
                 self.next_theft = Some(now + THEFT_DELAY);
                 return;
             };
             self.queues.steal(kind.id, [victim, thief], &first, most, now);
+            self.stir(thief);
         }
     }
 

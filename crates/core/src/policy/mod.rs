@@ -73,7 +73,7 @@ pub(crate) use backups::{Backup, Watched};
 pub(crate) use chain_lengths::ChainLengths;
 pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
-pub(crate) use footprint::{Footprint, Located, Part};
+pub(crate) use footprint::{Footprint, Located, Part, WORTH_GOING_TO_BYTES};
 pub(crate) use hubs::Hubs;
 pub(crate) use link_share::LinkShare;
 pub(crate) use loss_rate::LossRate;

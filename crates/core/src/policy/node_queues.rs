@@ -161,6 +161,11 @@ impl NodeQueues {
         self.queues().map(|(id, node, _)| (id, node)).collect()
     }
 
+    /// How many queues there are.
+    pub fn count(&self) -> usize {
+        self.classes.values().map(|class| class.by_node.len()).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.classes.is_empty()
     }

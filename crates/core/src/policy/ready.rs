@@ -23,7 +23,7 @@ use crate::timing::WARN_UNPLACEABLE_AFTER;
 use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
 
 /// Chains that differ by less keep their order. A tree's branches are all shorter, so it stays depth first.
-const LINKS_THAT_MATTER: usize = 10;
+pub(super) const LINKS_THAT_MATTER: usize = 10;
 
 /// What a task that has been overtaken adds to its length. It is more than any chain's.
 const OVERTAKEN: u8 = 128;
@@ -93,6 +93,17 @@ struct Parked {
     tasks: Vec<ReadyTask>,
     /// `None` once the driver has been warned.
     warn_at: Option<Time>,
+}
+
+impl Ticket {
+    /// `links` counts the tasks that wait in a chain behind this one.
+    pub fn measured(self, links: usize) -> Self {
+        Self {
+            length: (links / LINKS_THAT_MATTER).min(usize::from(OVERTAKEN) - 1) as u8,
+            is_measured: true,
+            ..self
+        }
+    }
 }
 
 impl ReadyTask {
@@ -215,13 +226,15 @@ impl Ready {
             }
             queue.outflow = 0;
             let mut tasks = std::mem::take(&mut queue.tasks).into_vec();
-            for ReadyTask { ticket, .. } in tasks.iter_mut().filter(|task| !task.ticket.is_measured) {
-                ticket.length = (links(ticket) / LINKS_THAT_MATTER).min(usize::from(OVERTAKEN) - 1) as u8;
-                ticket.is_measured = true;
-            }
             if let Some(ended) = queue.turnover.take_if(|it| it.tasks_left == 0) {
-                let overtaken = tasks.iter_mut().filter(|task| task.ticket.seniority >= ended.seniority);
+                // One that has only just come, such as one that a node has handed back, has not been overtaken.
+                let overtaken = tasks
+                    .iter_mut()
+                    .filter(|task| task.ticket.is_measured && task.ticket.seniority >= ended.seniority);
                 overtaken.for_each(|task| task.ticket.length = task.ticket.length.saturating_add(OVERTAKEN));
+            }
+            for ReadyTask { ticket, .. } in tasks.iter_mut().filter(|task| !task.ticket.is_measured) {
+                *ticket = ticket.measured(links(ticket));
             }
             let most_junior = tasks.iter().map(|task| task.ticket.seniority).min();
             let next = most_junior.map(|seniority| Turnover { tasks_left: tasks.len(), seniority });

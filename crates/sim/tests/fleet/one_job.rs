@@ -1,11 +1,11 @@
 //! What each call of the main job costs its owner's core, when that one job has the whole fleet.
 //!
 //! The job is `acceptance/risk.py`: chains, desks and stress. The driver's turns in each phase are logged, and then replayed on a
-//! copy of its core, so the time is that core's alone, with no sockets and no encoding. In the fleet itself the owner takes
+//! copy of its core, so the time is that core's alone, with no sockets and no encoding. In the fleet the owner by default takes
 //! no time, so the phases' lengths show what placement loses.
 //!
 //! `cargo test --release -p tenure-sim --test fleet one_job -- --ignored --nocapture` prints the figures. The variables
-//! `NODES`, `CALLS`, `DEPTH`, `STEP_MS`, `TURN_US`, `LARGEST_MIB` and `REPLAYS` change the case. While it is timed, a replay's thread has
+//! `NODES`, `CALLS`, `DEPTH`, `STEP_MS`, `TURN_US`, `MESSAGE_US`, `LARGEST_MIB`, `LINK_MB_S`, `SEED` and `REPLAYS` change the case. While it is timed, a replay's thread has
 //! the phase's name, for `perf report --comms`.
 
 use std::sync::Arc;
@@ -43,7 +43,11 @@ struct Case {
     step: Duration,
     /// The owner's loop takes events at most this often, as a busy one does.
     turn: Duration,
+    /// In the fleet, it reads one message in this time.
+    message: Duration,
     largest_mib: u64,
+    link_mb_s: u64,
+    seed: u64,
 }
 
 /// One phase of the job, as its owner saw it.
@@ -70,12 +74,16 @@ fn what_a_call_costs_its_owner() {
             depth: number("DEPTH", "50") as u64,
             step: Duration::from_secs_f64(number("STEP_MS", "2") / 1e3),
             turn: Duration::from_micros(number("TURN_US", "500") as u64),
+            message: Duration::from_micros(number("MESSAGE_US", "0") as u64),
             largest_mib: number("LARGEST_MIB", "200") as u64,
+            link_mb_s: number("LINK_MB_S", "2000") as u64,
+            seed: number("SEED", "1") as u64,
         };
         println!("{case:?}");
         Night::run(case, |phase| {
             // A new thread has a heap of its own, which the fleet has not fragmented.
-            let replay = |_| std::thread::scope(|scope| scope.spawn(|| phase.replay()).join().expect("it ends"));
+            let replay =
+                |_| std::thread::scope(|scope| scope.spawn(|| phase.replay()).join().expect("it ends"));
             let replays = (0..number("REPLAYS", "3") as usize).map(replay);
             let Replay { cpu, visits, sent, writes } = replays.min_by_key(|it| it.cpu).expect("there is one");
             let each = |count: usize| count as f64 / phase.items as f64;
@@ -223,8 +231,9 @@ impl Night {
 
     fn start(case: Case) -> Self {
         let mut world = World::new();
-        world.network.costs = Costs { link_bytes_per_us: 2000, cpu_bytes_per_us: 2000, ..Costs::NEGLIGIBLE };
-        world.logged_turn = case.turn;
+        world.network.costs =
+            Costs { link_bytes_per_us: case.link_mb_s, cpu_bytes_per_us: 2000, ..Costs::NEGLIGIBLE };
+        (world.logged_turn, world.logged_message) = (case.turn, case.message);
         for index in 0..=case.nodes {
             world.start(u64::from(index > 0));
             if index % JOINS_PER_BEAT == 0 {
@@ -238,7 +247,7 @@ impl Night {
         }
         world.pass(Duration::from_secs(3));
         let (next, work, curves) = Default::default();
-        Self { case, world, rng: fastrand::Rng::with_seed(1), next, work, curves }
+        Self { case, world, rng: fastrand::Rng::with_seed(case.seed), next, work, curves }
     }
 
     /// `act` returns the number of the phase's items.

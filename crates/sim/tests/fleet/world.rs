@@ -79,6 +79,9 @@ pub struct World<P> {
     /// While it is present, this node is polled at most once in `logged_turn`, and its events and polls are logged.
     pub log: Option<(NodeId, Vec<Turn>)>,
     pub logged_turn: Duration,
+    /// How long that node takes over each message, and when it will have read all that have been sent to it.
+    pub logged_message: Duration,
+    caught_up: Time,
     head: HeadMachine,
     /// The term of the head that each node is connected to.
     connected_to: Vec<u32>,
@@ -110,6 +113,8 @@ impl<P: Program> World<P> {
             transfers: Transfers::default(),
             recording: None,
             log: None,
+            logged_message: Duration::ZERO,
+            caught_up: now,
             logged_turn: Duration::from_micros(1),
             head: HeadMachine::new(),
             connected_to: Vec::new(),
@@ -580,6 +585,10 @@ impl<P: Program> World<P> {
     fn after(&mut self, delay: Duration, step: Step) {
         let mut due = self.now + delay;
         if matches!((&step, &self.log), (Step::Node(node, _), Some((logged, _))) if node == logged) {
+            if let Step::Node(_, Event::Received { messages, .. }) = &step {
+                due = due.max(self.caught_up);
+                self.caught_up = due + self.logged_message * messages.len() as u32;
+            }
             due.micros = due.micros.next_multiple_of(self.logged_turn.as_micros() as u64);
         }
         self.agenda.entry(due).or_default().push(step);

@@ -7,11 +7,8 @@ use smallvec::SmallVec;
 use super::{Phase, Task};
 use crate::owner::results::entry::Entry;
 use crate::owner::state::OwnerState;
-use crate::policy::{Located, Part};
+use crate::policy::{Located, Part, WORTH_GOING_TO_BYTES};
 use crate::{Answer, ResultId, TaskSeq};
-
-/// Smaller inputs are as cheap to fetch as to go to.
-const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
 
 /// The inputs of a task that has more than this many are not worth making on one node.
 const WIDEST_GATHERED: usize = 256;
@@ -22,15 +19,27 @@ const SMALL_FAN_IN: usize = 4;
 /// A result with more copies than this is popular, and does not tie a task to any node.
 const FEW_COPIES: usize = 2;
 
+/// A chain is measured no further than this.
+const LINKS_COUNTED: usize = 256;
+
+/// How many tasks wait in a chain behind this one.
+pub(in crate::owner) fn links_behind(state: &OwnerState, task: TaskSeq) -> usize {
+    let next = |&task: &TaskSeq| state.waiters.tasks(task.first_output()).first().copied();
+    let steps = |task| 1 + state.tasks.get(task).map_or(0, |task| task.earlier.len());
+    let links: usize = std::iter::successors(Some(task), next).take(1 + LINKS_COUNTED).map(steps).sum();
+    LINKS_COUNTED.min(links - 1)
+}
+
 /// The task's large inputs. If its own output is expected to be large, that and the values that will be read with it too.
 pub(in crate::owner) fn footprint(
     state: &OwnerState,
     seq: TaskSeq,
+    least_bytes: u64,
     output_bytes: Option<u64>,
 ) -> SmallVec<[Located<'_>; 2]> {
     let task = state.tasks.get(seq).expect("it has a run");
     let inputs = task.first_inputs().iter().filter_map(|&input| input_part(state, task, input));
-    let mut parts: SmallVec<_> = inputs.filter(|(part, _)| part.bytes >= WORTH_GOING_TO_BYTES).collect();
+    let mut parts: SmallVec<_> = inputs.filter(|(part, _)| part.bytes >= least_bytes).collect();
     if let Some(bytes) = output_bytes.filter(|_| task.template.returns == 1) {
         add_neighbours(&mut parts, state, seq, bytes);
     }
@@ -79,7 +88,9 @@ pub(in crate::owner) fn siblings(state: &OwnerState, seq: TaskSeq) -> SmallVec<[
         read_together(state, seq).filter(|inputs| inputs.len() <= SMALL_FAN_IN).unwrap_or_default();
     let unshared =
         together.iter().filter(|&&input| state.results.own(input).is_some_and(|it| it.retains == 1));
-    let is_free = |task| footprint(state, task, None).iter().all(|(_, copies)| copies.len() > FEW_COPIES);
+    let is_free = |task| {
+        footprint(state, task, WORTH_GOING_TO_BYTES, None).iter().all(|(_, copies)| copies.len() > FEW_COPIES)
+    };
     let makers = unshared.filter_map(|input| state.results.task_of(input.seq));
     makers.filter(|&task| state.tasks.phase(task) == Some(Phase::Ready) && is_free(task)).collect()
 }

@@ -433,8 +433,10 @@ fn reconsider(state: &OwnerState, seq: TaskSeq, choice: Choice, services: &mut S
     if task.template.spread || should_move {
         return Some(policy.take_turn(choice, &task.template));
     }
-    let mut parts = hints::footprint(state, seq, policy.large_output_bytes(&task.template));
-    policy.place_near(choice, || ticket(state, seq), &task.template, &mut parts, services.cx.now)
+    let least_bytes = policy.least_bytes_worth_going_to(task.inputs().len());
+    let mut parts = hints::footprint(state, seq, least_bytes, policy.large_output_bytes(&task.template));
+    let ticket = (|| ticket(state, seq), || hints::links_behind(state, seq));
+    policy.place_near(choice, ticket, &task.template, &mut parts, services.cx.now)
 }
 
 /// Sends a backup attempt to a node, if it is still wanted.

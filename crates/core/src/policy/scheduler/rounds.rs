@@ -9,23 +9,32 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Prospect, Scheduler, unqueued};
+use super::{LANES_SAMPLED, Prospect, Scheduler, unqueued};
 use crate::policy::constraints::Constraints;
 use crate::policy::failures::Failures;
-use crate::policy::footprint::{Footprint, Located};
+use crate::policy::footprint::{self, Footprint, Located, WORTH_GOING_TO_BYTES};
 use crate::policy::health::Reason;
+use crate::policy::lanes::{Lane, Outstanding};
 use crate::policy::locality::{self, Advice, HasCopy, Kind, WORTH_WAITING_FOR_BYTES};
-use crate::policy::ready::{QueueId, ReadyQueue, ReadyTask, Ticket};
-use crate::policy::runner_state::Request;
+use crate::policy::ready::{LINKS_THAT_MATTER, QueueId, ReadyQueue, ReadyTask, Ticket};
+use crate::policy::runner_state::{LONG_LANE_US, Request};
 use crate::policy::task_times::TaskTimes;
-use crate::{ClaimId, NodeId, Precedence, Template, Time};
+use crate::{ClaimId, NodeId, NodeList, Precedence, Template, Time};
 
 /// A window holds about this much work for each CPU, beyond what is running.
 pub(super) const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
+/// Two of more nodes than this seldom have a connection, and a handshake costs as much as moving a megabyte. So even a small input
+/// is worth going to, unless it is one of many.
+const MOSTLY_CONNECTED: usize = 64;
+const FEW_INPUTS: usize = 4;
+
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
+
+/// A node may come by this many more lanes than its window while small inputs arrive. They would only be recalled again and again.
+const SURPLUS_PER_CPU: u64 = 3;
 
 /// The queues that may still have a task to place in this round. The job that has least outstanding for its weight
 /// goes first, and within a job the most urgent task.
@@ -66,6 +75,32 @@ impl Scheduler {
         self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.allocated_cpus(), links);
     }
 
+    /// The chains that a node should hand back, so that they take their turns by length.
+    ///
+    /// A node takes more chains for each that waits for an input. Once a large one that they all need has come, it has many
+    /// windows of them, which it would run in the order that they came, and perhaps long after the others had ended.
+    pub fn surplus_chains(&self, outstanding: &Outstanding) -> Vec<(NodeId, u64)> {
+        let waiting: usize = self.ready.queues().map(|(_, queue)| queue.len()).sum();
+        if waiting > LAST_ROUNDS * self.fleet.allocated_cpus() {
+            return Vec::new();
+        }
+        let is_long_chain = |lane: &Lane| {
+            let times = self.stragglers.times.get(lane.template.function);
+            let lane_us = self.stragglers.times.lane_us(lane.template.function).unwrap_or(0);
+            let is_chain = |mean| Duration::from_micros(lane_us) >= mean * LINKS_THAT_MATTER as u32;
+            lane_us >= LONG_LANE_US && times.is_some_and(|it| is_chain(it.mean()))
+        };
+        let surplus = self.fleet.with_excess().iter().filter_map(|&node| {
+            let runner = self.fleet.runner(node)?;
+            let cpu = runner
+                .excess()
+                .checked_sub(runner.share())
+                .filter(|&cpu| cpu > SURPLUS_PER_CPU * runner.share())?;
+            outstanding.get(&node)?.iter().take(LANES_SAMPLED).all(is_long_chain).then_some((node, cpu))
+        });
+        surplus.collect()
+    }
+
     /// It looks at no more than `limit` tasks. Most may be stale, or only move to a node's queue, so windows do not bound it.
     pub fn begin_round(&mut self, limit: usize, now: Time) -> Round {
         let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
@@ -83,7 +118,7 @@ impl Scheduler {
             });
             open.extend(self.reopen(id, None));
         }
-        open.extend(self.open_node_queues());
+        open.extend(self.open_node_queues(now));
         Round { open, tasks_left: limit, has_balanced: false, now }
     }
 
@@ -98,7 +133,7 @@ impl Scheduler {
         loop {
             if round.open.is_empty() && !std::mem::replace(&mut round.has_balanced, true) {
                 self.balance(has_copy, round.now);
-                round.open.extend(self.open_node_queues());
+                round.open.extend(self.open_node_queues(round.now));
             }
             let (.., id, only) = round.open.pop().filter(|_| round.tasks_left > 0)?;
             let Some((node, task)) = self.pop(id, only) else { continue };
@@ -114,7 +149,12 @@ impl Scheduler {
     /// Says when another round is due, even if nothing happens meanwhile.
     pub fn end_round(&mut self, round: Round) -> Option<Time> {
         self.rotation.end_round(round.now);
-        let mut due = self.locality.next_theft().into_iter().chain(self.next_routing_review(round.now)).min();
+        if round.tasks_left == 0 {
+            self.locality.survey_next_time();
+        }
+        let reviews =
+            [self.locality.next_theft(), self.locality.next_survey(), self.next_routing_review(round.now)];
+        let mut due = reviews.into_iter().flatten().min();
         for (_, queue) in self.ready.queues().take_while(|_| self.fleet.is_mixed()) {
             if self.lasting.is_wanted_by(&queue.first().template) {
                 let until = self.lasting.hold_back(queue.first().template.function, round.now);
@@ -132,33 +172,44 @@ impl Scheduler {
     }
 
     /// Improves on a choice from [`Self::next`], given the task's large values. `None` if the task has been queued for
-    /// the node that has them.
+    /// the node that has them. `links` counts the tasks that wait in a chain behind it.
     pub fn place_near(
         &mut self,
         mut choice: Choice,
-        ticket: impl FnOnce() -> Ticket,
+        (ticket, links): (impl FnOnce() -> Ticket, impl FnOnce() -> usize),
         template: &Arc<Template>,
         parts: &mut [Located],
         now: Time,
     ) -> Option<Choice> {
-        choice.footprint = Footprint::of(parts);
-        if choice.footprint.is_some() && template.affinity.is_none() {
+        let parts = footprint::heaviest_first(parts);
+        if !parts.is_empty() && template.affinity.is_none() {
             let (claim, constraints, ticket) =
                 (self.claim_of(template), choice.constraints.as_deref(), ticket());
-            let kind = kind_of(template, &claim, constraints, &self.failures, &self.stragglers.times);
+            let mut kind = kind_of(template, &claim, constraints, &self.failures, &self.stragglers.times);
+            if self.is_large() && constraints.is_none() {
+                // No node gets more than half of what each CPU has yet to be sent.
+                let rounds = self.ready.get(kind.id).map_or(0, ReadyQueue::len) / self.fleet.allocated_cpus();
+                let backlog_16ths = kind.request.backlog_16ths + 16 * rounds.min(LAST_ROUNDS) as u64 / 2;
+                kind.overfill = (rounds > 1).then_some(Request { backlog_16ths, ..kind.request });
+            }
             // Few nodes may suit such a task, and which of them has room is hard to foresee.
             let is_particular =
                 constraints.is_some() || !template.needs.named.is_empty() || ticket.rank.inherits_resources;
             match self.locality.advise(choice.node, parts, kind, !is_particular, &self.fleet, now) {
                 Advice::RunOn(node) => choice.node = node,
                 Advice::WaitFor(node) => {
-                    let (template, footprint) = (template.clone(), choice.footprint);
+                    let (template, footprint) = (template.clone(), Footprint::of(parts.iter()));
+                    // Unless it is measured, it would go behind every long chain that may go anywhere.
+                    let ticket = ticket.measured(links());
                     let task = ReadyTask { ticket, template, constraints: None, footprint };
                     self.locality.queues.push(kind.id, node, task, now);
+                    self.locality.stir(node);
                     return None;
                 }
             }
         }
+        choice.footprint =
+            Footprint::of(parts.iter().filter(|(_, copies)| !NodeList::is_among(copies, choice.node)));
         if !template.needs.named.is_empty() {
             self.fleet.note_turn(choice.node);
         }
@@ -178,6 +229,15 @@ impl Scheduler {
             && template.affinity.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
             && self.fleet.runner(node).is_some_and(|runner| runner.takes(doubled))
+    }
+
+    /// A task should run beside its inputs of this size or more, if it has this many in all.
+    pub fn least_bytes_worth_going_to(&self, inputs: usize) -> u64 {
+        if self.is_large() && inputs <= FEW_INPUTS { 0 } else { WORTH_GOING_TO_BYTES }
+    }
+
+    fn is_large(&self) -> bool {
+        self.fleet.allocated_cpus().min(self.fleet.len()) > MOSTLY_CONNECTED
     }
 
     /// How large such a task's output is likely to be, if that is worth keeping beside the values that it is read with.
@@ -209,10 +269,11 @@ impl Scheduler {
         Some(self.turn_of(id, only, first))
     }
 
-    fn open_node_queues(&self) -> impl Iterator<Item = OpenQueue> {
-        let open =
-            self.locality.queues.queues().filter(|(_, node, queue)| self.has_room_for(*node, queue.first()));
-        open.map(|(id, node, queue)| self.turn_of(id, Some(node), queue.first()))
+    fn open_node_queues(&mut self, now: Time) -> impl Iterator<Item = OpenQueue> {
+        self.locality.queues_to_look_at(now).into_iter().filter_map(|(id, node)| {
+            let first = self.locality.queues.get(id, node)?.first();
+            self.has_room_for(node, first).then(|| self.turn_of(id, Some(node), first))
+        })
     }
 
     /// While a CPU is free elsewhere, a task that cannot start at once stays where it can be stolen.
@@ -374,6 +435,7 @@ fn kind_of<'a>(
     Kind {
         id: QueueId::of(template, Constraints::NONE),
         request: constrained(template, claim, constraints, failures, times),
+        overfill: None,
         runs_for: times.lane_us(template.function).map(Duration::from_micros),
     }
 }
