@@ -79,6 +79,7 @@ __all__ = [
     "real_path",
     "refill_set",
     "register_script",
+    "replace_file",
     "resume_collecting",
     "run_command",
     "take_no_more_tasks",
