@@ -241,3 +241,24 @@ def test_a_change_between_two_paths_into_the_jobs_folder_ends_with_its_task(coun
             return found.startswith("<code>")
         """
     assert count_workers(source) == 1
+
+
+@pytest.mark.xfail(reason="worker-71")
+def test_a_change_by_the_finalizer_of_an_argument_ends_with_its_task(one_worker):
+    class Argument:
+        is_loaded = False
+
+        def __del__(self):
+            if self.is_loaded:
+                change_table()
+
+    @tenure.remote
+    def look(argument=None):
+        if argument is not None:
+            argument.is_loaded = True
+        return TABLE["rate"]
+
+    [expected] = set(tenure.get([look.remote() for _ in range(WARM_UP)]))
+    for _ in range(4):
+        tenure.get(look.remote(Argument()))
+        assert tenure.get(look.remote()) == expected
