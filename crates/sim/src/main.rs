@@ -63,7 +63,7 @@ struct Kind {
     /// Have tasks hand over the handles that they return.
     #[arg(long)]
     twins: bool,
-    /// Add chains whose handles are dropped at once.
+    /// Add chains whose handles are dropped at once, or floods of short calls.
     #[arg(long)]
     stretches: bool,
 }

@@ -304,6 +304,10 @@ impl<'plan> World<'plan> {
                 ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
                 oracle.sent(node, to.incarnation.node, &messages, env.now());
                 messages.iter().for_each(|message| env.coverage.count_message(message));
+                if messages.iter().filter(|it| matches!(it, tenure_core::Message::Run(_))).count() >= 8 {
+                    let has_bundles = machine.core.leftovers().iter().any(|&(table, _)| table == "bundles");
+                    env.coverage.add("owner: has bundled calls", has_bundles.into());
+                }
                 self.network.send(
                     Peer { incarnation: from, address: machine.address },
                     to.incarnation,

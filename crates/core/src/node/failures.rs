@@ -126,7 +126,7 @@ impl Node {
 
     /// `record` enters it in the log. A draining node is expected to go.
     fn note_outage(&mut self, node: NodeId, record: fn(&mut Outages, NodeId, Time) -> OutageId) {
-        self.split_stretches_on(Some(node));
+        self.split_all_on(Some(node));
         let Services { cx, placement, .. } = &mut self.services;
         if !placement.policy.is_runner(node) {
             return;
@@ -154,7 +154,7 @@ impl Node {
     }
 
     fn abandon_attempts(&mut self, node: NodeId) {
-        self.split_stretches_on(Some(node));
+        self.split_all_on(Some(node));
         let why =
             if self.services.cx.suspicion.is_suspect(node) { Abandon::Silent } else { Abandon::Shunned };
         for (attempt, task) in self.services.placement.abandon(node, why) {
@@ -317,7 +317,7 @@ impl Node {
         let (old, to_reassure) = (self.services.cx.me, self.owed_an_excuse());
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(KillReason::DeclaredDead, |_| true);
-        self.split_stretches_on(None);
+        self.split_all_on(None);
         let returned = self.end_withheld_attempts();
         self.services.placement.on_own_verdict(&mut self.services.cx);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();

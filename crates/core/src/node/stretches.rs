@@ -1,6 +1,6 @@
-//! Routes what is said of [stretches](crate::Stretch), and has an owner split one before any other part looks at its steps.
+//! Routes what is said of [stretches](crate::Stretch) and bundles, and has one split before any other part looks at its calls.
 //!
-//! Placement knows a stretch as one attempt, which has the number of its last step. Only the driver has any.
+//! Placement knows each as one attempt. Only the driver has any.
 
 use super::Node;
 use crate::policy::lanes::Ended;
@@ -39,17 +39,32 @@ impl Node {
             task.owner.process == ProcessId::DRIVER
                 && self.owners.get(task.owner).is_none_or(|owner| owner.returns_of(task.seq) == Some(1))
         };
-        let is_step = |attempt| self.outstanding_task(from, attempt).is_some_and(has_one_output);
-        require(is_step(first) && attempts.all(is_step), "the end of a step that is not outstanding")
+        let is_step = |attempt| {
+            self.owners.bundled_call(from, attempt).is_none()
+                && self.outstanding_task(from, attempt).is_some_and(has_one_output)
+        };
+        require(
+            is_step(first) && is_step(last) && attempts.all(is_step),
+            "the end of a step that is not outstanding",
+        )
     }
 
     /// The task of an attempt, or that of the stretch which it is a step of.
     pub(super) fn outstanding_task(&self, runner: NodeId, attempt: AttemptId) -> Option<TaskId> {
-        let task = self.services.placement.task_of(runner, attempt);
-        task.or_else(|| Some(self.owners.stretch_with(runner, attempt)?.1))
+        self.owners.bundled_call(runner, attempt).unwrap_or_else(|| {
+            let task = self.services.placement.task_of(runner, attempt);
+            task.or_else(|| Some(self.owners.stretch_with(runner, attempt)?.1))
+        })
     }
 
-    /// Makes the step that the message is about an attempt of its own.
+    /// Returns whether the message is the plain end of a bundled call, and has been dealt with.
+    pub(super) fn end_bundled_call(&mut self, from: NodeId, message: &Message) -> bool {
+        let Message::Ended { attempt, outcome } = message else { return false };
+        let driver = self.owners.of(ProcessId::DRIVER);
+        driver.is_some_and(|driver| driver.on_bundled_call_ended(from, *attempt, outcome, &mut self.services))
+    }
+
+    /// Gives the step or the bundled call that the message is about a task of its own.
     pub(super) fn single_out_subject(&mut self, from: NodeId, message: &Message) {
         let (Message::Ended { attempt, .. }
         | Message::Withheld { attempt, .. }
@@ -62,17 +77,15 @@ impl Node {
         else {
             return;
         };
-        if self.owners.stretch_with(from, attempt).is_some()
-            && let Some(driver) = self.owners.of(ProcessId::DRIVER)
-        {
-            driver.single_out_step(from, attempt, &mut self.services);
+        if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
+            driver.single_out(from, attempt, &mut self.services);
         }
     }
 
     /// Call it before the attempts on that node are blamed, watched, given up or made again. `None` is every node.
-    pub(super) fn split_stretches_on(&mut self, runner: Option<NodeId>) {
+    pub(super) fn split_all_on(&mut self, runner: Option<NodeId>) {
         if let Some(driver) = self.owners.of(ProcessId::DRIVER) {
-            driver.split_stretches_on(runner, &mut self.services);
+            driver.split_all_on(runner, &mut self.services);
         }
     }
 

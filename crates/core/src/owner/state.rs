@@ -22,6 +22,7 @@ use super::results::waiters::Waiters;
 use super::seq_map::SeqQueue;
 use super::streams::Streams;
 use super::tasks::Tasks;
+use super::tasks::bundles::Bundles;
 use super::tasks::dormant::Dormant;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
@@ -51,6 +52,7 @@ pub(super) struct OwnerState {
     pub repeats: Repeats,
     pub followers: Followers,
     pub stretches: Stretches,
+    pub bundles: Bundles,
     pub dormant: Dormant,
     pub copy_requests: Requests,
     pub seconds: Seconds,
@@ -127,6 +129,7 @@ impl OwnerState {
             repeats: Repeats::default(),
             followers: Followers::default(),
             stretches: Stretches::default(),
+            bundles: Bundles::default(),
             dormant: Dormant::default(),
             copy_requests: Requests::default(),
             seconds: Seconds::default(),

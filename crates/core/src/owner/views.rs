@@ -157,6 +157,13 @@ impl Owners {
                 ));
                 return ROW_WORK;
             }
+            if let Some((template, args)) = state.bundles.waiting(seq)
+                && query.matches(state.results.job, &template.name, id)
+            {
+                let unsent = TaskState::Unsent(Step::AwaitsRoom, template.needs.clone());
+                items.push(TaskRow::new(id, Label::of(template), args, unsent));
+                return ROW_WORK;
+            }
             0
         };
         let next = may_have_any.then(|| self.walk(from, visit)).flatten();

@@ -104,6 +104,21 @@ impl Ticket {
             ..self
         }
     }
+
+    /// For a task that nothing has moved forward in line.
+    pub fn ordinary(owner: ProcessId, task: TaskSeq) -> Self {
+        let (seniority, task, rank) = (Reverse(task.first_output()), Reverse(task), Rank::default());
+        Self {
+            rank,
+            is_critical: false,
+            length: 0,
+            seniority,
+            task,
+            owner,
+            is_measured: false,
+            is_backup: false,
+        }
+    }
 }
 
 impl ReadyTask {

@@ -188,6 +188,10 @@ impl FunctionTimes {
         self.lane_us = Some((7 * self.lane_us.unwrap_or(ran_us.max(at_first_us)) + ran_us) / 8);
     }
 
+    pub fn raise_lane(&mut self, least_us: u64) {
+        self.lane_us = self.lane_us.max(Some(least_us));
+    }
+
     fn usual_us(&self) -> u64 {
         MEAN_FACTOR * self.mean_us + NOISE_US
     }

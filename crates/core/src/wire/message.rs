@@ -423,6 +423,29 @@ pub struct Attempt {
     pub ancestors: crate::Ancestors,
 }
 
+impl Attempt {
+    /// The first attempt of a driver's short call that has no inputs.
+    pub fn ordinary(id: AttemptId, task: TaskId, template: TemplateId, args: Blob) -> Self {
+        Self {
+            id,
+            task,
+            template,
+            args,
+            inputs: Vec::new(),
+            follows: None,
+            is_sole_reader: false,
+            is_backup: false,
+            may_be_evicted: true,
+            expected_ms: 0,
+            supervision: None,
+            ancestry: None,
+            rank: Rank::default(),
+            terms: Terms::default(),
+            ancestors: crate::Ancestors::default(),
+        }
+    }
+}
+
 /// What keeps an attempt from overlapping another of its task, or of an ancestor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Terms {

@@ -1,4 +1,5 @@
 //! Adds chains whose handles are dropped at once to a random plan, so that its drivers' owners merge them into stretches.
+//! Every third seed has floods of short calls instead, which they bundle.
 
 use std::time::Duration;
 
@@ -20,7 +21,9 @@ impl Plan {
                 let lead = Duration::from_millis(one_of(rng, &[10, 100, 1_000]));
                 let fault = plan.faults.get(rng.usize(..=plan.faults.len()));
                 let after = fault.map_or(lead * 3, |(at, _)| *at).saturating_sub(up_to(rng, lead));
-                *program = [&[workload.stretches(rng, after)], &program[..]].concat().into();
+                let thread =
+                    if seed % 3 == 1 { workload.floods(rng, after) } else { workload.stretches(rng, after) };
+                *program = [&[thread], &program[..]].concat().into();
             }
         }
         plan

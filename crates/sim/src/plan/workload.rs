@@ -244,6 +244,32 @@ impl Workload {
         Step::Fork(Vec::new(), steps.into())
     }
 
+    /// A thread that submits floods of short calls of one function, so that the later floods are bundled. It drops, reads and cancels some.
+    pub fn floods(&self, rng: &mut Rng, after: Duration) -> Step {
+        let (small, oddness) =
+            (vec![Contents { size: 8, inner: Vec::new() }], one_of(rng, &[0.0, 0.01, 0.05]));
+        let submit = |task, inputs| Step::Submit { task: Arc::new(task), inputs, carried: Vec::new() };
+        let mut steps = vec![Step::Sleep(after)];
+        for count in [8, rng.usize(30..150), rng.usize(30..150)] {
+            for _ in 0..count {
+                if !chance(rng, oddness) {
+                    steps.push(submit(Task::new([], small.clone()), Vec::new()));
+                    continue;
+                }
+                let odd = self.task(rng, 1);
+                let odd = Task { backup: BackupRule::IfStuck, outputs: odd.outputs[..1].to_vec(), ..odd };
+                steps.push(match rng.u8(..8) {
+                    0 => Step::Drop(LATEST),
+                    1 => Step::Cancel { pick: self.pick(rng), force: rng.bool(), recursive: rng.bool() },
+                    2 => submit(odd, self.picks(rng, 2)),
+                    _ => submit(odd, Vec::new()),
+                });
+            }
+            steps.extend((0..4).map(|back| Step::Get(vec![Pick::Recent(2 * back)])));
+        }
+        Step::Fork(Vec::new(), steps.into())
+    }
+
     /// A thread that has a worker own a result, and then has tasks read it now and again, among other things.
     pub fn loan(&self, rng: &mut Rng) -> Step {
         let submit = |steps: Vec<Step>, output, carried| {

@@ -50,7 +50,12 @@ fn the_first_seeds_keep_every_promise_with_priorities_and_caps() {
 #[test]
 fn the_first_seeds_keep_every_promise_with_stretches() {
     let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_stretches(seed))).collect();
-    for what in ["message: a stretch", "message: a stretch follows", "message: several steps have ended"] {
+    for what in [
+        "message: a stretch",
+        "message: a stretch follows",
+        "message: several steps have ended",
+        "owner: has bundled calls",
+    ] {
         assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
     }
 }

@@ -6,6 +6,7 @@
 //! the attempt hands them to. It is remembered while it holds them, and while any result depends on it.
 //! The exception is a task that sleeps while a driver is away (`suspension.rs`), which holds nothing.
 
+pub(super) mod bundles;
 pub(super) mod critical;
 pub(super) mod dormant;
 pub(super) mod ending;

@@ -35,6 +35,25 @@ impl Past {
         self.recent.items.iter().chain(&self.notable.items)
     }
 
+    pub fn note_bundled(
+        &mut self,
+        seq: TaskSeq,
+        template: &crate::Template,
+        site: crate::SiteId,
+        args: crate::Blob,
+    ) {
+        let (function, returns, handles) = (template.function, template.returns, Box::default());
+        self.recent.push(Provenance::Call(PastCall {
+            seq,
+            function,
+            returns,
+            site,
+            args,
+            handles,
+            inputs: 0,
+        }));
+    }
+
     pub fn note(&mut self, seq: TaskSeq, task: Task, results: &Results) {
         if !task.is_packed() && !seq.first_output().is_twin() {
             for &input in task.inputs().iter().take(RECENT_INPUTS) {

@@ -267,6 +267,7 @@ pub(in crate::owner) fn hurry(state: &mut OwnerState, result: ResultId, rank: Ra
             services.cx.send(result.owner.node, Message::Hurry { result, rank });
             continue;
         }
+        super::bundles::split_with(state, result.seq, services);
         let Some(seq) = state.results.task_of(result.seq) else { continue };
         if hurry_task(state, seq, rank, services) {
             match twins::awaiting::awaited_by(state, seq) {
@@ -346,12 +347,8 @@ fn ticket(state: &OwnerState, seq: TaskSeq) -> Ticket {
     Ticket {
         rank: task.rank(),
         is_critical: task.run.as_ref().is_some_and(|run| run.urgency.is_critical()),
-        length: 0,
-        is_measured: false,
-        is_backup: false,
         seniority: Reverse(task.seniority(seq)),
-        task: Reverse(seq),
-        owner: state.results.owner.process,
+        ..Ticket::ordinary(state.results.owner.process, seq)
     }
 }
 

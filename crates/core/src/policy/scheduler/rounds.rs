@@ -246,6 +246,25 @@ impl Scheduler {
         bytes.filter(|&bytes| bytes >= *WORTH_WAITING_FOR_BYTES.start())
     }
 
+    /// How many tickets are in such a task's queue, and how many CPUs this node's jobs have been allocated.
+    pub fn queue_and_cpus(&self, template: &Template) -> (usize, usize) {
+        let queue = self.ready.get(QueueId::of(template, Constraints::NONE));
+        (queue.map_or(0, ReadyQueue::len), self.fleet.allocated_cpus())
+    }
+
+    /// How long such tasks have lately taken, if that is known and their values are too small to be stored.
+    pub fn time_of_small_task(&self, template: &Template) -> Option<std::time::Duration> {
+        let times = self.stragglers.times.get(template.function)?;
+        (times.is_known() && times.output_bytes == Some(0)).then(|| times.mean())
+    }
+
+    /// A lane that takes at least this long has been sent. Windows must shrink now, or they would take many more like it.
+    pub fn expect_lanes_of(&mut self, template: &Template, least_us: u64) {
+        if let Some(times) = self.stragglers.times.get_mut(template.function) {
+            times.raise_lane(least_us);
+        }
+    }
+
     /// Until the lane that has this footprint ends.
     pub fn expect_copies(&mut self, node: NodeId, footprint: &Footprint) {
         self.locality.queues.expected.add(footprint, node);
