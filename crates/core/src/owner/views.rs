@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::Owners;
 use super::results::entry::{Entry, Value};
 use super::state::OwnerState;
+use super::tasks::stretches::Unfolded;
 use super::tasks::{Phase, Task};
 use crate::context::Context;
 use crate::diagnostics::{Calendar, Diagnostics, Nans, seems_to_have_nan};
@@ -144,27 +145,26 @@ impl Owners {
             .any(|it| it.pending_tasks() > 0 && query.job.is_none_or(|job| job == it.job()));
         let visit = |state: &OwnerState, seq| {
             let id = state.results.owner.task(TaskSeq::of_first_output(seq));
-            if let Some(task @ Task { template, args, .. }) = state.tasks.get(id.seq)
-                && query.matches(state.results.job, &template.name, id)
-                && let Some(step @ (Step::AwaitsInput(_) | Step::AwaitsRoom | Step::AwaitsActor(_))) =
-                    step(state, task)
+            let rows = items.len();
+            for (task, call) in
+                state.tasks.get(id.seq).iter().flat_map(|&it| it.unfold(id.seq).map(move |call| (it, call)))
             {
-                items.push(TaskRow::new(
-                    id,
-                    Label::of(template),
-                    args,
-                    TaskState::Unsent(step, template.needs.clone()),
-                ));
-                return ROW_WORK;
+                let id = id.owner.task(call.seq);
+                if query.matches(state.results.job, &call.template.name, id)
+                    && let Some(step @ (Step::AwaitsInput(_) | Step::AwaitsRoom | Step::AwaitsActor(_))) =
+                        step_of_call(state, task, &call)
+                {
+                    let unsent = TaskState::Unsent(step, call.template.needs.clone());
+                    items.push(TaskRow::new(id, Label::of(call.template), call.args, unsent));
+                }
             }
             if let Some((template, args)) = state.bundles.waiting(seq)
                 && query.matches(state.results.job, &template.name, id)
             {
                 let unsent = TaskState::Unsent(Step::AwaitsRoom, template.needs.clone());
                 items.push(TaskRow::new(id, Label::of(template), args, unsent));
-                return ROW_WORK;
             }
-            0
+            ROW_WORK * (items.len() - rows)
         };
         let next = may_have_any.then(|| self.walk(from, visit)).flatten();
         Page { items, next }
@@ -303,7 +303,7 @@ fn blocker(state: &OwnerState, result: ResultId) -> Option<Sketch> {
 }
 
 fn sketch(state: &OwnerState, result: ResultId) -> Option<Sketch> {
-    let entry = state.results.own(result)?;
+    let Some(entry) = state.results.own(result) else { return sketch_of_step(state, result) };
     let condition = match &entry.value {
         Value::Failed(failure) => Condition::Failed(failure.clone()),
         _ if !entry.is_finished() => Condition::Pending,
@@ -315,19 +315,50 @@ fn sketch(state: &OwnerState, result: ResultId) -> Option<Sketch> {
     };
     let recipe = state.results.task_of(result.seq).and_then(|seq| {
         let task = state.tasks.get(seq)?;
-        let is_packed = task.is_packed();
-        let inputs = if is_packed { &[] } else { task.inputs() };
-        Some(Recipe {
-            task: result.owner.task(seq),
-            name: task.template.name.clone(),
-            needs: task.template.needs.clone(),
-            inputs: inputs.iter().take(INPUTS).copied().collect(),
-            input_count: inputs.len() as u32,
-            is_packed,
-            step: step(state, task),
-        })
+        Some(recipe(state, task, &task.unfold(seq).last()?))
     });
     Some(Sketch { result, site: state.sites.get(entry.site), is_held: entry.holds > 0, condition, recipe })
+}
+
+/// A result that is passed on inside a stretch.
+fn sketch_of_step(state: &OwnerState, result: ResultId) -> Option<Sketch> {
+    let (_, task, call) =
+        state.tasks.earlier_step(result.seq).filter(|_| result.owner == state.results.owner)?;
+    let is_held = task.run.is_some();
+    let condition = if is_held { Condition::Pending } else { Condition::Absent };
+    Some(Sketch {
+        result,
+        site: state.sites.get(call.site),
+        is_held,
+        condition,
+        recipe: Some(recipe(state, task, &call)),
+    })
+}
+
+fn recipe(state: &OwnerState, task: &Task, call: &Unfolded) -> Recipe {
+    let (owner, is_packed) = (state.results.owner, task.is_packed());
+    let previous = call.previous.map(|step| owner.result(step.seq.first_output()));
+    let inputs = call.inputs_in(task).filter_map(|input| input.or(previous));
+    let input_count = if is_packed { 0 } else { call.inputs.len() + usize::from(previous.is_some()) };
+    Recipe {
+        task: owner.task(call.seq),
+        name: call.template.name.clone(),
+        needs: call.template.needs.clone(),
+        inputs: inputs.take(input_count.min(INPUTS)).collect(),
+        input_count: input_count as u32,
+        is_packed,
+        step: step_of_call(state, task, call),
+    }
+}
+
+/// A later step of a pending stretch waits for the one before it. If the stretch has been sent, only its runner knows more.
+fn step_of_call(state: &OwnerState, task: &Task, call: &Unfolded) -> Option<Step> {
+    match (step(state, task)?, call.previous) {
+        (Step::AwaitsInput(_) | Step::AwaitsRoom, Some(previous)) => {
+            Some(Step::AwaitsInput(state.results.owner.result(previous.seq.first_output())))
+        }
+        (step, _) => Some(step),
+    }
 }
 
 fn step(state: &OwnerState, task: &Task) -> Option<Step> {

@@ -16,7 +16,6 @@ const RECENT_BYTES: usize = 2 << 20;
 const RECENT_INPUTS: usize = 8;
 const NOTABLE_BYTES: usize = 8 << 20;
 const NOTABLE_ANCESTORS: usize = 128;
-const STRETCHES_SEARCHED: usize = 256;
 
 #[derive(Clone, Default)]
 pub(super) struct Past {
@@ -86,7 +85,9 @@ impl Tasks {
             let all = self.past.all().rev();
             all.filter(|it| it.is_of(result)).min_by_key(|it| matches!(it, Provenance::Value(..))).cloned()
         };
-        self.recipe(result, results).or_else(remembered).or_else(|| self.earlier_step(result, results))
+        let earlier_step =
+            || self.earlier_step(result).map(|(_, task, step)| past_call(task, &step, results));
+        self.recipe(result, results).or_else(remembered).or_else(earlier_step)
     }
 
     /// The small value of a result that has been freed, if a remembered call was given it.
@@ -122,15 +123,6 @@ impl Tasks {
         let seq = results.task_of(result)?;
         let task = self.get(seq).filter(|task| !task.is_packed())?;
         Some(past_call(task, &task.unfold(seq).last()?, results))
-    }
-
-    /// The call of a result that has no entry, since it is inside one of the next stretches.
-    fn earlier_step(&self, result: Seq, results: &Results) -> Option<Provenance> {
-        self.all.iter_from(result).take(STRETCHES_SEARCHED).find_map(|(last, task)| {
-            let steps = task.unfold(TaskSeq::of_first_output(last));
-            let step = steps.take(task.earlier.len()).find(|step| step.seq.first_output() == result)?;
-            Some(past_call(task, &step, results))
-        })
     }
 }
 

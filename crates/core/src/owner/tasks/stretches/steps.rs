@@ -15,6 +15,9 @@ use crate::owner::tasks::{CODE_UNIT_BYTES, HEAD_START_LIMIT, Phase, Run, RunKind
 use crate::policy::ChainLengths;
 use crate::{Blob, Call, Digest, OwnerId, PassedStep, ResultId, Seq, SiteId, TaskSeq, Template};
 
+/// An inquiry finds a step only if fewer tasks than this lie between it and the end of its stretch.
+const TASKS_SEARCHED: usize = 256;
+
 /// Most tasks have none, and then this takes one word.
 #[derive(Clone, Debug, Default)]
 #[expect(clippy::box_collection)]
@@ -287,6 +290,16 @@ impl Tasks {
         }
         self.all.insert(link.seq, first);
         step.seq
+    }
+
+    /// The step of a result that has no entry, with its stretch, if that is among the next few tasks.
+    pub fn earlier_step(&self, result: Seq) -> Option<(TaskSeq, &Task, Unfolded<'_>)> {
+        self.all.iter_from(result).take(TASKS_SEARCHED).find_map(|(last, task)| {
+            let seq = TaskSeq::of_first_output(last);
+            let step =
+                task.unfold(seq).take(task.earlier.len()).find(|it| it.seq.first_output() == result)?;
+            Some((seq, task, step))
+        })
     }
 
     pub fn is_pending_step(&self, seq: TaskSeq) -> bool {
