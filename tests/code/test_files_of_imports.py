@@ -542,6 +542,27 @@ EXPECTED_ERRORS = {
 }
 
 
+@pytest.mark.parametrize("starter", ["the script", "the import"])
+def test_an_import_that_wakes_the_runtime_has_written_no_file(site, starter):
+    """The kernel also counts a block when a read updates a file's time, which the patch stands for."""
+    site.add_nodes()
+    site.write(
+        "home/job/desk.py",
+        "import tenure, time\nfor _ in range(20): tenure.put(0), time.sleep(0.01)\ndef rate(): return 1",
+    )
+    driver = site.start(f"""
+        import itertools, resource, types
+        from unittest import mock
+        {"tenure.init()" * (starter == "the script")}
+        blocks = itertools.count()
+        with mock.patch.object(resource, "getrusage", lambda _: types.SimpleNamespace(ru_oublock=next(blocks))):
+            import desk
+        tenure.local("desk._")
+        report(run(desk.rate))
+        """)
+    assert driver.read() == 1, driver.output()
+
+
 REMEDIES = {
     "test_a_reload_leaves_what_the_first_import_took_from_the_command_line[kept]": send("cli.SIZE"),
     "test_a_reload_leaves_what_the_first_import_took_from_the_command_line[an older pool]": edit(

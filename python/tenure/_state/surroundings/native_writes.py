@@ -20,12 +20,14 @@ from collections.abc import Iterable, Iterator
 from pathlib import PosixPath
 from typing import Any, NamedTuple
 
-from tenure._code import commands, folders, local, writes
+from tenure._code import commands, folders, local, sender, writes
 from tenure._inspection import modules
 from tenure._native import add_audit_hook, open_files
 
 _MOST_ARGUMENTS = 200
 _LONGEST_PATH = 1024
+_WAKE_BYTES = 8
+"""A call such as `put` writes this much to an eventfd, to wake the driver's node."""
 _OF_FILES = re.compile(r"(creat|(f|fre|p)?open|remove|rename|syscall|system|f?truncate|unlink)(at)?(2|64)?$")
 """The C library's functions that can destroy a file. No guard sees a call of one through `ctypes`."""
 
@@ -67,13 +69,16 @@ class _Meter:
         """Whether Python has changed a file meanwhile."""
 
     def shows_a_native_write(self) -> bool:
-        has_written = all(now > then for now, then in zip(_counts(), self._counts, strict=True))
+        blocks, size, calls = (now - then for now, then in zip(_counts(), self._counts, strict=True))
+        has_only_woken = sender.current is not None and size == _WAKE_BYTES * calls
+        has_written = blocks > 0 and size > 0 and not has_only_woken
         return has_written and not self.is_explained and self._open <= _open_files()
 
 
-def _counts() -> tuple[int, int]:
+def _counts() -> tuple[int, int, int]:
     """Blocks alone may be a file's metadata, and bytes alone may go to a pipe."""
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock, writes.io_count("thread-self", b"wchar")
+    size, calls = (writes.io_count("thread-self", it) for it in (b"wchar", b"syscw"))
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock, size, calls
 
 
 class Observer:
