@@ -4,6 +4,7 @@ It reads the same graph as the digests do, so both agree on what a change is. Th
 container's old parts, and only arrays are copied. **An undo is never trusted:** `undo` checks its own work.
 """
 
+import _io
 import contextlib
 import functools
 import gc
@@ -17,6 +18,7 @@ from tenure._inspection.digests import built_in_declarations, definitions, footp
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, MemoTable
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
+from tenure._inspection.digests.layouts import name_of_class
 from tenure._inspection.digests.objects import Node, Objects
 from tenure._inspection.digests.properties import Assignments, OnResult
 from tenure._inspection.digests.reader import Reading
@@ -522,9 +524,21 @@ class Ledger:
         if _is_plain_frame(obj):
             return self._objects.node_of(obj) in self._objects.frames
         is_known = (module := module_of(kind)) == "__main__" or self.scope.is_job(module)
-        is_known |= module.partition(".")[0] in built_in_declarations.OF_PLAIN_OBJECTS
+        if not is_known and module.partition(".")[0] in built_in_declarations.OF_PLAIN_OBJECTS:
+            is_known = not self._has_native_parts(obj)
         has_finalizer = any("__del__" in namespace_of(it) for it in peek(kind, "__mro__"))
         return is_known and not has_finalizer and contents.layout(kind).native_base in NATIVE_BASES
+
+    def _has_native_parts(self, obj: object) -> bool:
+        """Whether it leads to a parser, a file or a generator, whose state may have moved on with its own."""
+        objects = self._objects
+        nodes = [] if (node := objects.node_of(obj)) is None else objects.graph.reachable([node], [])
+        parts = [objects.graph[it] for it in nodes]
+        kinds = map(type, (*parts, *gc.get_referents(*parts, *map(namespace_of, parts))))
+        return not objects.unreadable.keys().isdisjoint(nodes) or any(
+            issubclass(it, _io._IOBase) or name_of_class(it) in built_in_declarations.RANDOM_GENERATORS
+            for it in {id(it): it for it in kinds}.values()
+        )
 
     # Undoing
 
