@@ -4,6 +4,7 @@ No digest shows whether the driver has changed an object that cannot be read, su
 the code that it has run mentions that object, it has not.
 """
 
+import atexit
 import sys
 import threading
 import traceback
@@ -33,6 +34,7 @@ def watch() -> None:
         _note_call(frame)
     sys.settrace(_note_call)
     threading.settrace(_note_call)
+    atexit.register(stop)  # Python would go on calling the hook while it takes this module apart.
 
 
 def stop() -> None:
