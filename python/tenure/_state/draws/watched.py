@@ -170,9 +170,8 @@ class _Holders(uses.Data):
 def generators_in(values: Iterable[object], seen: reach.Objects) -> list[Any]:
     """It enters the job's functions, classes and caches, but no globals. `seen` gains what it has met."""
     count = len(seen)
-    return streams.among(
-        itertools.islice(uses.walk(values, _hidden_parts_of, seen, _Holders()).values(), count, None)
-    )
+    uses.walk(values, _hidden_parts_of, seen, _Holders())
+    return streams.among([*itertools.islice(reversed(seen.values()), len(seen) - count)][::-1])
 
 
 def _hidden_parts_of(value: Any) -> Iterable[object]:
