@@ -44,6 +44,25 @@ So `logs.py` hooks the logger's own methods, which costs other tasks nothing, an
 It wrote `local` for a connection that the driver had filled through a function (desk-57). Reading the sources cannot tell `DB.execute(query).fetchone()` that inserts from one that selects.
 A reader for SQLite was considered, and would have lost the error for `create_function` and pragmas. So the driver is traced under that command, and the line is written only if no code that mentions the object has run before a call.
 
+## Checkouts of libraries
+
+With a checkout of networkx, `adopt` wrote 34 lines and the job still raised, since the library compiles its functions on first use under numbered names. In SymPy 1,309 variables differ between any two imports.
+Such a package now gets one `local` line. Data that the driver has changed and tasks only read keeps its `send` line, unless over 100 variables look like that. The first run is then ended, since it would not finish.
+
+To declare every large package with a `__version__` before the first run would have been quicker. It was not built, because a firm's own library looks the same, and its settings would silently be lost.
+
+## What went wrong on the way
+
+The tests whose programs must raise with no declaration showed three more faults. Each had given a wrong value, or had run code twice.
+
+- A flag that guards `logger.setLevel` was taken. The calls that each process needs for itself are now a table.
+- A task changed a module and then imported another, whose variable was then overwritten with the caller's. Nothing that a function reads is now taken after such a change.
+- Loading a copy imported the module that was the program itself. A copy is now loaded only if the modules that it needs are there.
+
+Reading found a fourth. Undoing a library's plain object in place would have put back a reader's count of rows, and not its native parser.
+
+**The table of such calls is a list, and so may miss one.** A flag that guards another setting inside NumPy, pandas or the standard library, through a call whose result is used, is taken. That was an error before, and is now part of known-26.
+
 ## A builder's change to a cached result
 
 That change ends with its task, though the object lasts (names-51). To count it as a change to the process would cost a worker whenever two functions take turns, for a builder that only warms up a cached model.
