@@ -10,7 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [limits-of-the-core](limits-of-the-core.md), [failing-seeds](failing-seeds.md) | The core's proofs, and the simulator's seeds that fail. |
 | [needed-copies](needed-copies.md), [actors-in-the-simulator](actors-in-the-simulator.md) | No needed copy gives way, and the main simulator checks actors. |
 | [handing-over](handing-over.md), [spot-nodes](spot-nodes.md) | Handles that outlive their maker, and machines that may be taken away. |
-| [finished-children](finished-children.md), [small-jobs](small-jobs.md) | Why a retry runs its finished children again, and how a small job gets past long tasks. |
+| [waves-without-notice](waves-without-notice.md), [finished-children](finished-children.md), [small-jobs](small-jobs.md) | What silent losses cost, why a retry runs its finished children again, and how a small job gets past long tasks. |
 | [the-fork-oracle](the-fork-oracle.md) | Random calls are compared with real forks of their caller. |
 | [undoing-a-tasks-changes](undoing-a-tasks-changes.md), [memos](memos.md) | A task's changes are undone in place, and caches last. |
 | [what-caches-and-guards-use](what-caches-and-guards-use.md), [what-a-pools-call-leaves](what-a-pools-call-leaves.md), [parts-that-values-hold](parts-that-values-hold.md) | When a cache lasts, what a pool's calls share, and values that hold parts of globals. |

@@ -65,6 +65,19 @@ and that was undone, since it is the wider exemption that was refused for [K35](
 51030099 with `--generators` fails because a sleeping generator's next item counts as held, though it has never been made and takes no memory.
 51020115 fails too: a node with two leaking workers gave no alarm for 200 ms. That was not traced to the end.
 
+## Traced in the third stage
+
+The nine seeds that were left were run again on b8741519, with the two waiting patches. 52001908 now passes. The other eight fail as before, and none shows a loss or a wrong value.
+
+From 61000000, 400 seeds each ran plain and with `--doubts`, and none failed. One of 400 failed with `--accounts`, and four of 400 with `--twins`. The runs with `--generators` and `--actors` were cut short. All but 61000287 fail on b8741519 too.
+
+| Seed | What is known |
+|---|---|
+| 61000392 with `--twins` | The head was in a minority, so a lender's verdict took 5 minutes. A twin that could not run confined then waited out a whole lease, counted from the verdict, and the oracle allows 5 s. That is like twins-52. |
+| 61000287 with `--twins` | A task waited 10 s for an input of a driver that was short of room. It was not traced to the end. |
+| 61000075 with `--actors` or `--twins` | A driver's call raised `ActorUnavailableError` without having run, while another driver and the head were paused. The oracle finds no cause. It was not traced to the end. |
+| 61000037 with `--twins`, 61000184 with `--accounts` | A value stayed in memory for 30.5 s, and a task waited 8 s. They were not traced. |
+
 ## Still failing at 01d2fc6b
 
 | Seeds | What is known |

@@ -12,7 +12,7 @@ What had to be chosen was which task may take that one place. These are single r
 | A job whose tasks have been short on this node, or that is new there | 47 ms | 1.4 s | 2.0 s |
 | **A task that its submitter expects to be short** | 24 ms | 0.14 s | 2.8 s |
 
-The probable fault of the second is that batch jobs move between nodes, and each took the place for a whole task on arriving. The submitter has seen the function on all its nodes, so an attempt now carries that mean.
+[On a quiet machine](waves-without-notice.md) the last went from 5.3 s to 0.10 s. The probable fault of the second is that batch jobs move between nodes, and each took the place for a whole task on arriving. The submitter has seen the function on all its nodes, so an attempt now carries that mean.
 
 A function that has never returned has no mean. Waiting for one would keep an interactive job's first call behind a task of an hour. So its first try counts as short, but only while its owner has at most eight attempts under way.
 A batch job can therefore misuse eight places in the whole cluster, once. A retry does not count as short: the simulator's `a_bug_that_has_failed_on_two_nodes` showed a last try going to a busy node at once.
