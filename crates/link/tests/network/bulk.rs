@@ -258,7 +258,8 @@ async fn a_lane_hangs_up_on_a_large_download_that_has_been_aborted() {
 
     let first = TransferId(pieces.first().unwrap().1);
     source.effect(move |network| network.upload(first, Some(stored.extent)));
-    until(|| proxy.open() == 3).await;
+    // The other three hang up when the source next says that it is working, which may be first.
+    until(|| proxy.open() == 0).await;
 }
 
 #[tokio::test]
