@@ -133,6 +133,18 @@ def test_a_task_does_not_count_if_a_disk_has_changed_a_file_that_it_has_open(sit
         assert driver.read() == "right", driver.output()
 
 
+def test_a_task_does_not_read_a_damaged_file_that_its_worker_has_kept_open_across_a_repair(site):
+    (node,) = site.add_nodes(cpus=1)
+    driver = start_job(site, "module", READS_AFTER_AN_EVICTION.replace("read(True)", "read(False)"))
+    assert driver.read() == "right"
+    driver.go_on()
+    assert driver.read() == ["right"] * 3
+    [path] = (node.folder / "tenure.code").rglob("word.txt")
+    path.write_text("wrong")
+    driver.go_on()
+    assert driver.read() == "right", driver.output()
+
+
 def test_a_task_does_not_count_if_another_process_has_read_a_large_files_bad_page(site):
     """The test reads a disk itself, as the process that brings the page back would."""
     (node,) = site.add_nodes(cpus=1)

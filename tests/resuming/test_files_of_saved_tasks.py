@@ -38,6 +38,17 @@ tenure.get([tenure.checkpoint(it, export.remote, it) for it in "ab"])
     assert [night.succeed(), computed(night.address)] == ["a b", []]
 
 
+def test_a_file_beside_a_submitted_script_counts_though_the_node_keeps_that_in_a_hidden_folder(night):
+    night.write(f"""{START}
+(OUT := OUT / ".cache/tenure.scripts/launch").mkdir(parents=True, exist_ok=True)
+(OUT / "a").unlink(missing_ok=True)
+init()
+tenure.get(tenure.checkpoint("a", tenure.remote(lambda: (OUT / "a").write_text("a")).remote))
+{READ}
+""")
+    assert [night.succeed(), night.succeed()] == ["a", "a"]
+
+
 def test_only_the_name_whose_file_a_plain_task_has_removed_is_computed_again(night):
     night.write(f"""{START}
 export = tenure.remote(lambda name: (OUT / name).write_text(name))

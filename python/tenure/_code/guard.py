@@ -31,6 +31,7 @@ T = TypeVar("T")
 Copy = TypeVar("Copy", bound=Unpacked)
 
 _RETRIES = 10
+_DELETED = " (deleted)"
 _ODD_PATH = "its path has one of `:*?[`, so give the node another --dir"
 _STARTS_OF_PROGRAMS = ["os.exec", "os.posix_spawn", "os.system", "subprocess.Popen"]
 
@@ -169,12 +170,23 @@ class Guard:
         changed = self._repair()
         if changed and task_was_running:
             return _Setback(self._report(_describe_change(changed[0])), is_suspect)
+        if changed and (stale := self._open_and_replaced().intersection(changed)):
+            return _Setback(self._report(f"A worker ends, since it has a damaged copy of {min(stale)} open."))
         if changed:
             importlib.invalidate_caches()
             if self._working_dir is not None and not _has_cwd():
                 folders.enter_copy(self._working_dir)
         self._write_activity = writes.write_activity()
         return None
+
+    def _open_and_replaced(self) -> set[str]:
+        """A repair makes a new file, so a descriptor that an earlier task has kept still reads the damage."""
+        paths = []
+        for descriptor in os.listdir("/proc/self/fd"):
+            with contextlib.suppress(OSError):  # It has been closed.
+                paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+        gone = [it.removesuffix(_DELETED) for it in paths if it.endswith(_DELETED)]
+        return {os.path.relpath(it, os.path.realpath(copy.folder)) for it in gone for copy in self._copies}
 
     def _repair(self) -> list[str]:
         """Returns the files that have not been right all along."""

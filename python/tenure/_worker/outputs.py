@@ -25,6 +25,8 @@ _TICK_S = 0.02
 """The clock that stamps files lags by less."""
 _KINDS = {"open": WRITTEN, "os.rename": WRITTEN, "os.truncate": WRITTEN, "append": APPENDED}
 _NO_OUTPUTS = "/.", "/__pycache__/"
+_OF_SUBMITTED_SCRIPTS = "/tenure.scripts/"
+"""A node may keep that folder in a hidden one, which does not make what is written there a cache."""
 _OF_SQLITE = "-journal", "-shm", "-wal"
 
 checkpoint = 0
@@ -88,9 +90,8 @@ def report(client: Client, has_exit_work: bool) -> None:
 def write_receipt() -> None:
     """The worker's exit work is done. It tells the storage, since the driver may have died."""
     if _receipt is not None:
-        with contextlib.suppress(
-            Exception
-        ):  # Whatever a storage's client raises. Its names are computed again.
+        # Whatever the storage's client raises, the worker's names are only computed again.
+        with contextlib.suppress(Exception):
             from tenure._storage import open_address
 
             if (storage := open_address(_receipt[0])).names(_receipt[1].partition("/")[0]):
@@ -158,4 +159,5 @@ def _is_the_tasks_doing() -> bool:
 
 def _is_an_output(path: str) -> bool:
     is_anothers = path.startswith(("/dev/", "/proc/", "/sys/", *cache.roots())) or path.endswith(_OF_SQLITE)
-    return not is_anothers and local.is_local(path) and not any(it in path for it in _NO_OUTPUTS)
+    own_part = path.rpartition(_OF_SUBMITTED_SCRIPTS)[2]
+    return not is_anothers and local.is_local(path) and not any(it in own_part for it in _NO_OUTPUTS)
