@@ -39,3 +39,6 @@ On a machine that reads its disks all the time, each task again pays about 11 µ
 | Note `opendir`, `glob` and their kin, and judge each as `os.listdir` is | Chosen. The readers of Arrow and Polars keep their patterns, so a task may still read its own files beside the driver's data. |
 
 A command's listing is still not seen.
+
+**The first test of this was nearly empty.** Its script paused only once, so its last task usually ran before the damage. A copy of it then failed once in 17 runs. Two guesses at the cause were wrong, and printing the kernel's count in each task showed it.
+Mending that test exposed a bug. A repair between two tasks makes a new file, so a descriptor that the worker had kept still read the damage. Such a worker now ends.

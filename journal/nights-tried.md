@@ -60,3 +60,6 @@ The same programs were run on version 4, and again on version 5, with one stop e
 
 Five of the eleven are scripts of resume-42, four repeat a function's side effect (nights-54), and one drops a table (nights-51). The last, a recording that is also in a database in memory, was mended afterwards.
 So were the two refusals that follow the order of completion. The writer of version 5 made these runs, so they are no independent test of it.
+
+Four of the 13 submitted programs differed at version 5. Two lost their tasks' files, because a node may keep scripts under `~/.cache`, and hidden folders were not checked. That folder now counts.
+One appends to a log in its own folder (resume-52), and one changes a file's mode (resume-42).

@@ -113,6 +113,7 @@ def read(is_evicted):
             ctypes.CDLL(None).madvise(ctypes.c_void_p(int(line.partition("-")[0], 16)), 1, 4)
     return os.pread(ctypes.file, 5, 0).decode()
 report(run(lambda: desk.FIRST)); pause()
+os.remove(sys.argv[1] + "/go")  # Or the next pause would not wait.
 report([run(lambda: read(False)) for _ in range(3)]); pause()
 report(run(lambda: read(True), max_retries=0))
 """
