@@ -25,6 +25,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [paging-and-billing](paging-and-billing.md) | Metrics, alerts and bills. |
 | [identity](identity.md), [scaling](scaling.md) | Certificates and revocation, and machines that come and go with the waiting tasks. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |
+| [where-the-time-goes-with-stretches](where-the-time-goes-with-stretches.md), [a-fleet-replaced](a-fleet-replaced.md) | The main job on 192 real cores after the owner's redesign, and a spot fleet that is replaced under a job. |
+| [standing-in-for-ray](standing-in-for-ray.md) | Libraries that import Ray, its pool and serializers, and `tenure profile`. |
 | [costs-of-the-redesigns](costs-of-the-redesigns.md) | Their speed against b2aa64cc. |
 | Second readings of [calls](review-of-actors-calls.md), [the core](review-of-the-core.md), [undoing](review-of-undoing.md), [the namespace](review-of-one-namespace.md), [draws](review-of-draws.md), [saved runs](review-of-saved-runs.md) and [workers' ends](review-of-ends-of-workers.md) | The changed tests, the proofs, and the attempts to break each mechanism. |
 
@@ -190,6 +192,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [progress-third-stage](progress-third-stage.md) | What the third stage fixed and checked, and why it was held back. |
 | [progress-to-b2aa64cc](progress-to-b2aa64cc.md) | What the fourth stage fixed, checked and cost. |
 | [progress-of-the-redesigns](progress-of-the-redesigns.md) | What the three redesigns first landed, and each part's list of what was left. |
+| [progress-of-the-testers](progress-of-the-testers.md) | What new testers found in the redesigns, and the first run at full size. |
 | [progress](progress.md) | What has landed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
