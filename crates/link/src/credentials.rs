@@ -197,15 +197,20 @@ impl Credentials {
         let ((_stop, stopped), us) = (mpsc::channel(), self.clone());
         if self.shared.source.can_change() {
             thread::Builder::new().name("tenure-keys".into()).spawn(move || {
-                let (mut previous, mut reported) = (None, None);
+                let (mut previous, mut reported, mut settled) = (None, None, None);
                 while stopped.recv_timeout(READ_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    // A fleet may share one home folder, and each `open` there is a call to its server.
+                    let stamp = us.shared.source.stamp();
+                    if stamp.is_some() && stamp == settled {
+                        continue;
+                    }
                     let reading = us.shared.source.read().map_err(|why| why.to_string());
                     if previous.replace(reading.clone()).as_ref() == Some(&reading) {
                         let failure = reading.and_then(|material| us.adopt(material)).err();
                         if let Some(why) = failure.as_ref().filter(|_| failure != reported) {
                             error!("{why}; the last good keys stay in use");
                         }
-                        reported = failure;
+                        (settled, reported) = (stamp.filter(|_| failure.is_none()), failure);
                     }
                 }
             })?;

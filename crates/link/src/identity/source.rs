@@ -123,6 +123,21 @@ impl Source {
         !matches!(self, Self::Secret(secret) if secret.file().is_none())
     }
 
+    /// It changes whenever one of its files does. `None` if only reading can tell.
+    pub fn stamp(&self) -> Option<Vec<[i128; 3]>> {
+        let statuses = match self {
+            Self::Secret(secret) => vec![fs::metadata(secret.file()?)],
+            Self::Files { identity, authority } => match identity {
+                IdentityFile::Path(path) => vec![fs::metadata(authority), fs::metadata(path)],
+                IdentityFile::Open(file) => vec![fs::metadata(authority), file.metadata()],
+                IdentityFile::Text(_) => vec![fs::metadata(authority)],
+            },
+            Self::Node(_) => return None,
+        };
+        let stamp = |it: fs::Metadata| [it.ino().into(), it.ctime().into(), it.ctime_nsec().into()];
+        statuses.into_iter().map(|status| status.ok().map(stamp)).collect()
+    }
+
     pub fn read(&self) -> Result<Material, CredentialsError> {
         Ok(match self {
             Self::Secret(secret) => Material::Secret(secret.read_again()?),
