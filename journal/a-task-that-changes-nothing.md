@@ -58,5 +58,6 @@ Beside a package of 200 modules without `userfaultfd`, a task took 210 to 240 µ
 - **The first version leaked a change.** A function whose globals could not be put back got a new path at once, because its sign recorded `is_spoilt` as it was. An existing test found that 17 minutes after it had landed.
   A sign that records "as it is now" needs a test that now is sound. The others were read again for the same fault.
 - **Any environment variable that a function had set kept every task off the path.** The test of frames showed it, because the test runner sets some.
-- **A result's finalizer could change a module after the check**, and later tasks saw that. This bug was older. The result is now dropped first. A finalizer of an argument still runs after the check if the task takes Python's steps (worker-71).
+- **A result's finalizer could change a module after the check**, and later tasks saw that. This bug was older. The result is now dropped first. On the fast path so are the arguments.
+  Python's steps need those until the check has ended, so it is repeated if one has a finalizer or a weak reference. An object that only an argument's closure holds is not looked for.
 - The signs are a second description of the steps, and are kept equal by hand. A step that gains new state and no sign is skipped silently.

@@ -243,7 +243,6 @@ def test_a_change_between_two_paths_into_the_jobs_folder_ends_with_its_task(coun
     assert count_workers(source) == 1
 
 
-@pytest.mark.xfail(reason="worker-71")
 def test_a_change_by_the_finalizer_of_an_argument_ends_with_its_task(one_worker):
     class Argument:
         is_loaded = False

@@ -18,6 +18,6 @@ pub use self::encode::{Encoded, Pickled};
 pub use self::hashing::{digest, digest_array, digest_pickle, hash_pieces};
 pub use self::heap::resume_collecting;
 pub use self::outline::{Outline, outline_of, pickle_built_in};
-pub use self::reach::{is_smaller_than, objects_in};
+pub use self::reach::{is_smaller_than, may_run_code_when_dropped, objects_in};
 pub use self::sharing::{Drain, Sharing};
 pub use self::source::{Buffer, Source};

@@ -1,12 +1,14 @@
 //! The walk over all that a value leads to. See `tenure._inspection.reach`.
 
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{
     PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PyString, PyType,
 };
 use rustc_hash::FxHashMap;
 
 use super::heap::{each_part, reference_count};
+use crate::worker::has_finalizer;
 
 /// By `id` and level by level, the values and their parts, but for numbers and strings.
 ///
@@ -67,6 +69,30 @@ pub fn is_smaller_than(value: &Bound<'_, PyAny>, count: usize) -> bool {
         });
     }
     met < count
+}
+
+/// Whether dropping these values may run a finalizer, or the callback of a weak reference. It may wrongly say yes.
+/// It enters no class, function or module, which the task's function or the worker usually keeps.
+pub fn may_run_code_when_dropped(py: Python<'_>, values: &[Bound<'_, PyAny>]) -> PyResult<bool> {
+    const MOST_OBJECTS: usize = 1000;
+    static FUNCTION: PyOnceLock<Py<PyType>> = PyOnceLock::new();
+    static WEAK_COUNT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let (mut waiting, mut met) = (values.to_vec(), 0);
+    while let Some(object) = waiting.pop() {
+        let is_kept = object.is_instance_of::<PyType>() || object.is_instance_of::<PyModule>();
+        if is_kept || object.get_type().is(FUNCTION.import(py, "types", "FunctionType")?) {
+            continue;
+        }
+        let weak_count = WEAK_COUNT.import(py, "weakref", "getweakrefcount")?.call1((&object,))?;
+        if met > MOST_OBJECTS || has_finalizer(object.get_type().as_borrowed()) || weak_count.is_truthy()? {
+            return Ok(true);
+        }
+        each_part(&object, |part| {
+            met += usize::from(!is_atom(part));
+            waiting.extend((met <= MOST_OBJECTS + 1 && !is_atom(part)).then(|| part.clone()));
+        });
+    }
+    Ok(met > MOST_OBJECTS)
 }
 
 #[inline]
