@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import joblib
@@ -115,6 +116,28 @@ def test_a_drain_moves_an_actor_and_uses_no_restart(cluster):
     assert get(counter.add.remote()) == (node.name, 1)
     node = cluster.replace_model(node)
     assert get(counter.add.options(max_task_retries=1).remote()) == (node.name, 1)
+
+
+def test_a_call_waits_for_a_moved_actor_that_is_slow_to_start(cluster, trace):
+    @tenure.remote(max_restarts=1, **ON_MODEL)
+    class Model:
+        def __init__(self):
+            if trace.note("start") > 1:
+                trace.stop_at("gate")
+
+        def where(self):
+            return this_node()
+
+    leaver = cluster.start_model()
+    model = Model.remote()
+    get(model.where.remote())
+    successor = cluster.start_model()
+    drain(leaver)
+    trace.wait_for("gate")
+    call = model.where.remote()
+    time.sleep(9)  # A driver gives up on an actor that has been restarting for 8 s.
+    trace.open("gate")
+    assert get(call) == successor.name
 
 
 def test_a_moving_actor_finishes_its_call_and_fails_none(cluster, trace):

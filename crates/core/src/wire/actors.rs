@@ -163,7 +163,7 @@ pub enum Killing {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ActorStatus {
-    /// It has never been up, and calls wait for as long as that takes.
+    /// It has never been up, or a drain is moving it. Calls wait for as long as that takes.
     Starting,
     Up(ActorAddress),
     /// It is being killed so that it restarts, and its process may not have ended yet.

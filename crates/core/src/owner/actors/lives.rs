@@ -35,6 +35,8 @@ pub(super) struct Life {
     restarts: u32,
     /// A drain has made it start again, which uses no restart.
     has_moved: bool,
+    /// A drain was the cause of its latest start.
+    was_last_moved: bool,
     /// The latest attempt that has been told to exit, since its host is draining.
     moving: Option<AttemptId>,
     /// The host of its current attempt is draining.
@@ -72,6 +74,7 @@ pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, is_named: bool)
             stage,
             restarts: 0,
             has_moved: false,
+            was_last_moved: false,
             moving: None,
             has_notice: false,
             watchers: BTreeSet::new(),
@@ -157,7 +160,7 @@ fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: 
     } else if may_restart {
         let is_move = std::mem::take(&mut life.has_notice);
         (life.stage, life.restarts) = (Stage::Starting, restarts.saturating_add(u32::from(!is_move)));
-        life.has_moved |= is_move;
+        (life.has_moved, life.was_last_moved) = (life.has_moved || is_move, is_move);
         announce(state, seq, &mut services.cx);
     } else {
         end(state, seq, ActorEnd::Crashed { exit, restarts }, services);
@@ -336,7 +339,8 @@ pub(super) fn find(
     let status = match life.stage {
         Stage::Up(address) => ActorStatus::Up(address),
         Stage::Stopping => ActorStatus::Stopping,
-        _ if life.was_restarted() || is_held_up => ActorStatus::Restarting,
+        // A move must fail no call, however long the new worker and the constructor take.
+        _ if (life.was_restarted() && !life.was_last_moved) || is_held_up => ActorStatus::Restarting,
         Stage::Unnamed | Stage::Starting => ActorStatus::Starting,
     };
     if !matches!(status, ActorStatus::Up(address) if address.epoch > ended) {
