@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use super::replicas::review;
 use super::walk::Walk;
-use crate::context::Context;
 use crate::owner::state::OwnerState;
 use crate::policy::LossRate;
 use crate::services::Services;
@@ -25,9 +24,6 @@ const HIGH_RATE_PER_S: f64 = 0.01;
 
 /// The least chance that a spot node is lost in the next second. It is 5% an hour.
 const SPOT_RISK_PER_S: f64 = 0.05 / 3600.0;
-
-/// From this rate of loss, which is 1% a minute, a silent node is more likely to be lost than to have stalled.
-const IMPATIENT_FROM_PER_S: f64 = 0.01 / 60.0;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Churn {
@@ -66,12 +62,6 @@ impl Churn {
     pub(super) fn risk_of(&self, node: NodeId, services: &Services) -> f64 {
         let is_spot = self.uses_spot && services.placement.policy.is_spot(node);
         self.per_second.unwrap_or(0.0).max(if is_spot { SPOT_RISK_PER_S } else { 0.0 })
-    }
-
-    /// Whether a suspect may well come back before its values could be rebuilt.
-    pub fn is_worth_waiting_for(&self, node: NodeId, Context { suspicion, now, .. }: &Context) -> bool {
-        let is_calm = self.per_second.is_none_or(|rate| rate < IMPATIENT_FROM_PER_S);
-        suspicion.may_have_stalled(node, *now) && (is_calm || suspicion.may_be_cut_with_head(node, *now))
     }
 }
 

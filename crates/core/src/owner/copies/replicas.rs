@@ -101,12 +101,14 @@ pub(super) fn review(state: &mut OwnerState, seq: Seq, asks_again: bool, service
 
 /// Has a neighbour of their node take copies of these values, which have so many bytes in all, if the budget allows.
 fn replicate_near(state: &mut OwnerState, values: &[Seq], bytes: u64, node: NodeId, services: &mut Services) {
+    let mut budget = state.replication.clone();
     // A copy on the owner's node lasts as long as the owner does.
     if node != services.cx.me.node
-        && state.replication.spend(values.len() as u64, bytes, state.churn.risk_of(node, services))
+        && budget.spend(values.len() as u64, bytes, state.churn.risk_of(node, services))
         && let Some(choice) =
             requests::choose(state, values[0], Search::Neighbours, Some(node), |it| it == node, services)
     {
+        state.replication = budget;
         values.iter().for_each(|&seq| replicate(state, seq, choice.node, &mut services.cx));
     }
 }
@@ -150,8 +152,8 @@ pub(super) fn on_dropped(state: &mut OwnerState, seq: Seq, cx: &Context) {
 /// since its verdict may be seconds away, or may never come.
 pub(in crate::owner) fn presume_losses(state: &mut OwnerState, cx: &Context) {
     state.damage_expected_until.take_if(|until| *until <= cx.now);
-    let OwnerState { results, presumed_lost, presuming, churn, .. } = state;
-    for node in cx.suspicion.suspects().filter(|&node| !churn.is_worth_waiting_for(node, cx)) {
+    let OwnerState { results, presumed_lost, presuming, .. } = state;
+    for node in cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_have_stalled(node, cx.now)) {
         if !presumed_lost.contains(&node)
             && let Some(queue) = results.queue_stored_on(node)
         {

@@ -69,10 +69,9 @@ pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, service
     let is_stranded = entry.stored().is_some();
     let is_irreplaceable = entry.stored().is_some_and(|stored| stored.is_irreplaceable);
     if let Some(stored) = entry.stored() {
+        let Context { suspicion, now, .. } = &services.cx;
         state.waiters.strand(seq);
-        if let Some(&node) =
-            stored.copies.iter().find(|&&it| state.churn.is_worth_waiting_for(it, &services.cx))
-        {
+        if let Some(&node) = stored.copies.iter().find(|&&node| suspicion.may_have_stalled(node, *now)) {
             return state.waiters.await_node(node);
         }
     }
