@@ -81,3 +81,18 @@ The function does not compare start times. So a later child of the same pytest p
 [A patch](patches/check-of-moved-actors.patch) adds both, as the theme `actors_drains`, the rule A15 and one more move. It also withdraws the judge's excuse for a drain that waits for an actor with a restart left. It has never been run or formatted.
 
 The check has no threaded actors, no actors that lend resources, no standby heads under these loads, and no driver that is declared dead while tasks call its actors. Only one run had that for a driver's own calls.
+
+## With stretches, on an overloaded machine
+
+Six themes ran with seed 8801 on 4344fddd, on four cores at a load of 100 to 200. No value was wrong. Every theme had a finding, and none of those about time was traced, so the check must be repeated on a quiet machine.
+
+| Finding | Themes | What is known |
+|---|---|---|
+| D29: a node ran one task beyond its CPUs. | `nodes`, `flapping`, `drains`, `programs` | [A small job](small-jobs.md) may now do that. The promise and its judge were changed afterwards, and nobody else has checked that change. |
+| A handle that was unpickled in a silence went on failing. | `stalls` | It looks like record-51. |
+| D4: tasks waited up to 27 s beside an idle node. | `programs`, `stalls`, `spot_waves` | Not traced |
+| D8: two drains ended with 1, and a node was killed by a signal that came as it started. | `spot_waves` | Not traced |
+| D9: a try overran its time limit, and a task with a limit of 0.5 s timed out twice. | `flapping`, `drains` | Not traced |
+
+A separate program checked about 3,700 reads of uneven chains, with and without kills, pauses, drains and cancels. All were right, and no step ran twice without a fault.
+After its run with pauses of the driver, the stores were not empty within 45 s. That was not traced either. Bundles had not landed yet.
