@@ -12,9 +12,9 @@ from tenure._native import Parts
 libc = ctypes.CDLL(None, use_errno=True)
 IS_X86 = platform.machine() == "x86_64"
 
-def forbid_userfaultfd():
+def forbid(number):
     \"""As Docker's default filter does: the call fails with EPERM.\"""
-    rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 323 if IS_X86 else 282), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+    rules = [(0x20, 0, 0, 0), (0x15, 0, 1, number), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in rules))
     assert libc.prctl(38, 1, 0, 0, 0) == 0 == libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0)
 
@@ -33,7 +33,7 @@ def settle():
         assert not any(parts.have_changed() for _ in range(50))
     assert not parts.have_changed()
 
-forbid_userfaultfd()
+forbid(323 if IS_X86 else 282)  # userfaultfd
 table, rows = np.ones(1 << 20), [[0] for _ in range(20_000)]
 parts = Parts(tuple(rows))
 parts.add_array(0, table)
@@ -83,6 +83,17 @@ for holder, at in (table, 500_000), (rows[7000], 0), (rows[7001], 0), (table, 50
     assert parts.have_changed()
     holder[at] -= 1
     assert not parts.have_changed()
+""")
+
+
+@pytest.mark.parametrize("has_pagemap_scan", [True, False])
+def test_a_page_that_is_discarded_and_then_read_is_seen_to_have_changed(run, has_pagemap_scan):
+    run(f"""
+if not {has_pagemap_scan}:
+    forbid(16 if IS_X86 else 29)  # ioctl
+settle()
+assert libc.madvise(ctypes.c_void_p(table[500_000:].ctypes.data // 4096 * 4096), 4096, 4) == 0  # MADV_DONTNEED
+assert table[500_000] == 0 and parts.have_changed()
 """)
 
 

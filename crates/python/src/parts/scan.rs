@@ -291,7 +291,9 @@ impl Scan {
 
         let costs: Vec<_> =
             index.windows(2).map(|it| (it[0].address, it[1].cost_ns - it[0].cost_ns)).collect();
-        let (watch, rest) = Watch::begin(&costs, self.spent_ns)?;
+        let filled = self.spans.iter().filter(|it| it.is_hashed && usize::from(it.bytes) == PAGE_BYTES);
+        let of_arrays = pages::joined(filled.map(|it| it.address..it.address + PAGE_BYTES).collect());
+        let (watch, rest) = Watch::begin(&costs, of_arrays, self.spent_ns)?;
         let (mut unwatched, due) = Default::default();
         let mut pages =
             Pages { watch, index, by_page, unwatched: Selection::default(), version: 0, due, reading_ns: 0 };

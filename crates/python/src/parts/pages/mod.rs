@@ -5,6 +5,7 @@
 //! Invariant: a watched page that has been written since some version is either in `written`, or in a later entry of
 //! `protected_again`, unless that version is before `forgotten`. Where the kernel refuses anything, callers read every page.
 
+mod categories;
 mod mappings;
 mod sharing;
 mod userfaults;
@@ -78,6 +79,7 @@ struct Tracker {
     by_watch: BTreeMap<u64, Runs>,
     watch_count: u64,
     watched: Ranges,
+    of_arrays: Ranges,
     asking_ns: usize,
     written: Ranges,
     /// It grows whenever `written` or `protected_again` changes.
@@ -107,8 +109,10 @@ impl Source {
 }
 
 /// The pages of one watch, with the time that it takes to read them all.
+#[derive(Default)]
 struct Runs {
     ranges: Ranges,
+    of_arrays: Ranges,
     reading_ns: usize,
 }
 
@@ -154,10 +158,17 @@ pub enum Written {
 impl Watch {
     /// `pages` are sorted addresses, each with the time that it takes to read. It also returns the ranges that it
     /// leaves out: what is quicker to read, and all memory that is not private, which another process may write to.
-    /// `spent_ns` is the time that the caller has spent on reading them so far.
-    pub fn begin(pages: &[(usize, usize)], spent_ns: usize) -> Option<(Self, Ranges)> {
+    /// `spent_ns` is the time that the caller has spent on reading them so far. `of_arrays` are those that an array fills.
+    pub fn begin(pages: &[(usize, usize)], of_arrays: Ranges, spent_ns: usize) -> Option<(Self, Ranges)> {
         with_tracker(|tracker| {
-            let (mappings, mut runs) = (Mappings::read()?, Runs { ranges: Ranges::new(), reading_ns: 0 });
+            let (mappings, mut runs, mut rest) = (Mappings::read()?, Runs::default(), Ranges::new());
+            match &tracker.source {
+                Source::Sharing(it) if !it.can_list_zeros() => rest = of_arrays,
+                _ => runs.of_arrays = of_arrays,
+            }
+            let is_watchable =
+                |it: &(usize, usize)| overlapping(&rest, &(it.0..it.0 + PAGE_BYTES)).is_empty();
+            let pages: Vec<_> = pages.iter().copied().filter(is_watchable).collect();
             for mapping in &mappings.private {
                 let [first, end] =
                     [mapping.start, mapping.end].map(|at| pages.partition_point(|it| it.0 < at));
@@ -171,7 +182,6 @@ impl Watch {
             if runs.ranges.is_empty() {
                 return Some(None);
             }
-            let mut rest = Ranges::new();
             add_gaps(&mut rest, slice::from_ref(&(0..usize::MAX)), &runs.ranges);
             tracker.watch_count += 1;
             tracker.by_watch.insert(tracker.watch_count, runs);
@@ -181,7 +191,7 @@ impl Watch {
                 tracker.protect()?;
             }
             let (number, asking_ns) = (tracker.watch_count, tracker.asking_ns);
-            Some(Some((Self { number, generation: Generation::current(), asking_ns }, rest)))
+            Some(Some((Self { number, generation: Generation::current(), asking_ns }, joined(rest))))
         })?
     }
 
@@ -222,7 +232,7 @@ impl Drop for Watch {
 /// The stretches of these pages that are quicker to ask about, with their gaps, than to read.
 fn runs_worth_watching(pages: &[(usize, usize)], Costs { page_ns, .. }: Costs) -> Runs {
     let least_ns = if when_wanted() == When::Always { 2 * REQUEST_NS } else { 0 };
-    let (mut runs, mut rest) = (Runs { ranges: Ranges::new(), reading_ns: 0 }, pages);
+    let (mut runs, mut rest) = (Runs::default(), pages);
     while let [(start, _), ..] = *rest {
         // A run ends where it has gained the most, once what follows has lost more than a new request would cost.
         let (mut reading_ns, mut best) = (0, (isize::MIN, 0, 0));
@@ -254,6 +264,7 @@ impl Tracker {
             by_watch: BTreeMap::new(),
             watch_count: 0,
             watched: Ranges::new(),
+            of_arrays: Ranges::new(),
             asking_ns: 0,
             written: Ranges::new(),
             version: 0,
@@ -273,6 +284,7 @@ impl Tracker {
 
     fn join_watches(&mut self) {
         self.watched = joined(self.by_watch.values().flat_map(|it| it.ranges.clone()).collect());
+        self.of_arrays = joined(self.by_watch.values().flat_map(|it| it.of_arrays.clone()).collect());
         self.asking_ns =
             self.watched.len() * REQUEST_NS + page_count(&self.watched) * self.source.costs().page_ns;
     }
@@ -288,7 +300,7 @@ impl Tracker {
         }
         let (written, has_lost_track) = match &mut self.source {
             Source::UserFaults(it) => (it.written(&self.watched)?, false),
-            Source::Sharing(it) => it.written(&self.watched)?,
+            Source::Sharing(it) => it.written(&self.watched, &self.of_arrays)?,
         };
         if has_lost_track {
             self.note_protection(None);
@@ -336,7 +348,7 @@ impl Tracker {
     }
 }
 
-fn joined(mut ranges: Ranges) -> Ranges {
+pub fn joined(mut ranges: Ranges) -> Ranges {
     ranges.sort_unstable_by_key(|it| it.start);
     ranges.dedup_by(|next, last| {
         let do_touch = next.start <= last.end;

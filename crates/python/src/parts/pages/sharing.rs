@@ -3,8 +3,8 @@
 //! A forked child, the *keeper*, shares the watched pages and sleeps. The first write to one, by any thread, the kernel or
 //! another process, gives this process its own copy. `/proc/self/pagemap` shows which pages only this process maps.
 //!
-//! Invariant: a page that is still shared has not been written since the last fork. The kernel has three other ways to
-//! share a page that has been written. `stop_other_sharing` turns off two, and `has_forked` notices a fork by the program itself.
+//! Invariant: a page that is still shared has not been written since the last fork. The kernel has four other ways to
+//! share a page that has changed. `stop_other_sharing` turns off two, and `has_forked` and `has_new_zeros` notice the others.
 
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter, Read};
@@ -13,6 +13,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::{mem, ptr, slice};
 
+use super::categories::{PAGE_IS_PFNZERO, scan};
 use super::{Costs, Mappings, PAGE_BYTES, Ranges, add_gaps, joined, overlapping, page_count};
 
 /// Bits of an entry in `/proc/self/pagemap`.
@@ -44,6 +45,8 @@ pub struct Sharing {
     /// A keeper ends when this closes, as it does when this process dies or runs another program.
     lifeline: (PipeReader, PipeWriter),
     keeper: Option<Keeper>,
+    /// The pages of arrays that were the kernel's page of zeros at the last listing.
+    zeros: Ranges,
     /// What the last fork cost, or a guess before the first.
     forking_ns: usize,
     /// Huge pages are made once this many listings have passed, since that may take 25 ms for each. A write splits one again.
@@ -68,6 +71,7 @@ impl Sharing {
             canary: Some(page..page + PAGE_BYTES).filter(stop_other_sharing)?,
             lifeline: io::pipe().ok()?,
             keeper: None,
+            zeros: Ranges::new(),
             forking_ns: FORKING_NS + FORKING_NS_PER_PAGE * resident_pages()?,
             listings_before_huge_pages: LISTINGS_PER_HUGE_PAGES,
         })
@@ -77,14 +81,27 @@ impl Sharing {
         Costs { page_ns: 12, fault_ns: 4000, protecting_ns: self.forking_ns }
     }
 
-    /// The pages that may have been written, and whether a fork may have hidden others since the last call.
-    pub fn written(&mut self, watched: &Ranges) -> Option<(Ranges, bool)> {
+    /// The pages that may have been written, and whether others may have changed unseen since the last call.
+    pub fn written(&mut self, watched: &Ranges, of_arrays: &Ranges) -> Option<(Ranges, bool)> {
         self.listings_before_huge_pages = self.listings_before_huge_pages.saturating_sub(1);
         let mut written = if self.keeper.is_some() { self.unshared(watched)? } else { Ranges::new() };
         // A huge page that no keeper shares may be written in place, and the kernel may then share its zeros.
         self.keeper.take_if(|it| !it.is_alive());
         add_gaps(&mut written, watched, self.keeper.as_ref().map_or(&Ranges::new(), |it| &it.pages));
-        Some((joined(written), self.has_forked()))
+        Some((joined(written), self.has_new_zeros(of_arrays)? | self.has_forked()))
+    }
+
+    /// It needs Linux 6.7. Without it, arrays must be read.
+    pub fn can_list_zeros(&self) -> bool {
+        scan(&self.pagemap, &vec![self.canary.clone()], PAGE_IS_PFNZERO, 0).is_some()
+    }
+
+    /// A page that native code discards with `madvise` becomes the shared page of zeros once it is read.
+    fn has_new_zeros(&mut self, of_arrays: &Ranges) -> Option<bool> {
+        let (zeros, mut new) = (scan(&self.pagemap, of_arrays, PAGE_IS_PFNZERO, 0)?, Ranges::new());
+        add_gaps(&mut new, &zeros, &self.zeros);
+        self.zeros = zeros;
+        Some(!new.is_empty())
     }
 
     /// They can be made only while there is no keeper, and so by `protect`.

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
+use super::categories::{PAGE_IS_WRITTEN, scan};
 use super::{Costs, Ranges};
 
 const UFFD_USER_MODE_ONLY: libc::c_int = 1;
@@ -16,9 +17,7 @@ const UFFD_FEATURE_WP_ASYNC: u64 = 1 << 15;
 const UFFDIO_API: libc::Ioctl = 0xC018_AA3F;
 const UFFDIO_REGISTER: libc::Ioctl = 0xC020_AA00;
 const UFFDIO_REGISTER_MODE_WP: usize = 2;
-const PAGEMAP_SCAN: libc::Ioctl = 0xC060_6610;
 const PM_SCAN_WP_MATCHING: usize = 1;
-const PAGE_IS_WRITTEN: usize = 2;
 
 pub struct UserFaults {
     faults: OwnedFd,
@@ -48,28 +47,11 @@ impl UserFaults {
     }
 
     pub fn written(&self, watched: &Ranges) -> Option<Ranges> {
-        self.scan(watched, 0)
+        scan(&self.pagemap, watched, PAGE_IS_WRITTEN, 0)
     }
 
     /// Returns the pages that had been written.
     pub fn protect(&self, watched: &Ranges) -> Option<Ranges> {
-        self.scan(watched, PM_SCAN_WP_MATCHING)
-    }
-
-    fn scan(&self, watched: &Ranges, flags: usize) -> Option<Ranges> {
-        let (mut written, mut found) = (Ranges::new(), [[0usize; 3]; 128]);
-        for Range { mut start, end } in watched.iter().cloned() {
-            while start < end {
-                let (output, room) = (found.as_mut_ptr().expose_provenance(), found.len());
-                let mut request =
-                    [96, flags, start, end, 0, output, room, 0, 0, PAGE_IS_WRITTEN, 0, PAGE_IS_WRITTEN];
-                // SAFETY: the request is a `struct pm_scan_arg`, and `found` has room for that many regions.
-                let count =
-                    unsafe { libc::ioctl(self.pagemap.as_raw_fd(), PAGEMAP_SCAN, request.as_mut_ptr()) };
-                written.extend(found.get(..usize::try_from(count).ok()?)?.iter().map(|it| it[0]..it[1]));
-                start = Some(request[4]).filter(|&reached| reached > start)?;
-            }
-        }
-        Some(written)
+        scan(&self.pagemap, watched, PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING)
     }
 }
