@@ -10,19 +10,24 @@ The goal was a cost on 2,000 nodes of at most twice that on 20. [Stretches](../d
 `crates/sim/tests/fleet/one_job.rs` runs the main job on real cores in simulated time. It logs the driver's turns, and replays them alone on a copy of its core.
 So it times the core, with no sockets. On b8741519 it gave 22, 12 and 121 µs for a step, a borrowed state and a stress call on 2,000 nodes, where real machines gave 35, 32 and 135. On 20 nodes it gave 14, 5.6 and 29.
 
-**The goal is met only narrowly, in one noisy pair of runs, and is not confirmed on a quiet machine or on real ones.** With chains of one or two steps, so that the later phases are large, these were the µs of the core's CPU:
+## The result
 
-| | A step | A borrowed state | A stress call |
-|---|---|---|---|
-| 2,000 nodes, before | 33 | 7.8 | 83 |
-| 2,000 nodes, after | 21 | 3.5 | 39 |
-| 20 nodes, after | 12 | 2.9 | 20 |
+**The goal is met for stress calls and borrowed states, and missed for the steps of chains.** These are µs of the core's CPU, as medians of three alternating runs on a quiet machine. Both builds have stretches: f8e19a47, and then ae3343a0.
 
-The first row is from a busier minute, and its replay shared the fleet's heap, so it overstates the gain. All three are from before stretches.
+| Case | Nodes | A step | A borrowed state | A stress call |
+|---|---|---|---|---|
+| 200,000 calls | 20 | 2.1, then 1.6 | 2.2, then 2.0 | 28.6, then 13.4 |
+| | 2,000 | 10.8, then 7.4 | 4.5, then 3.6 | 25.1, then 18.6 |
+| 100,000 calls in chains of one or two steps, with an owner that is behind | 20 | 6.2, then 4.3 | 1.5, then 1.4 | 15.5, then 12.8 |
+| | 2,000 | 13.5, then 9.9 | 4.5, then 2.2 | 34.2, then 23.0 |
+| 40,000 calls of 200 ms | 2,000 | 36.0, then 13.3 | 6.7, then 3.8 | 65.7, then 28.2 |
+
+The first case has only four chains for each of 2,000 nodes, where the real job has 200. So it is mostly the start, and the owner hears 1.65 messages for each step, against 0.08 on 20 nodes. A longer run was not made.
+None of this has run on real machines.
 
 ## What each change gained
 
-These are single runs on a shared machine, on which one build took from 32 to 58 µs for a stress call within minutes. The counts and the shares of a profile are better evidence than the times.
+These are single runs from before stretches, on a shared machine, on which one build took from 32 to 58 µs for a stress call within minutes. The counts and the shares of a profile are better evidence than the times.
 
 | Change | Evidence |
 |---|---|
@@ -41,7 +46,7 @@ These are single runs on a shared machine, on which one build took from 32 to 58
 ## What stands in the way
 
 The profile is flat, and is mostly cache misses. A stress call makes about 270 uses of hash tables, on 20 nodes as on 2,000. Ending the attempt takes 23%, placing and sending it 25%, freeing and later steps 11%, and submitting 6%.
-At 39 µs, the 400,000 stress calls take one loop 16 s, for a limit of 0.4 s. That needs one entry for a run of like calls with inputs, as a chain now has.
+At 23 µs, the 400,000 stress calls take the core alone 9 s, for a limit of 0.4 s. That needs one entry for a run of like calls with inputs, as a chain now has.
 
 With steps of 200 ms, the owner hears 3.5 messages for each call and makes 1.7 writes. Most of the excess is probably pings, since a busy node that is silent for 250 ms gets one. Those keep the promised time to notice a loss, so they stay.
 
@@ -63,7 +68,7 @@ Each chain that waits for an input leaves room in its node's window, for up to 1
 | Chains ranked in steps of 3 links instead of 10, with a surplus of over one | 61.3, against 59.4 |
 
 The seeds differ by about 1.5 s, so only the gain of both together is clear. What landed differs from that trial in asking for lanes of 1 s, not 250 ms, and was not timed again. No test pins these rules. Handing back alone made chains go round: a chain that moves must fetch its state, that opened the window again, and it was recalled again.
-What remains is about 2.5 s at the start, while the curve travels, and single steps of 3 to 6 s whose length nobody knows. The start was not changed. None of this has run on real machines.
+What remains is about 2.5 s at the start, while the curve travels, and single steps of 3 to 6 s whose length nobody knows. The start was not changed.
 
 ## The false warning
 
@@ -74,7 +79,8 @@ its driver is over 18 s behind on one link, and a live worker is killed. That se
 ## The lone call
 
 `SpinPolicy` compared the whole host's runnable threads with its own CPUs. It now reads the idle time of the CPUs that it may use, every 50 ms, and polls once 2.5 of them have been idle.
-Polling hides that idle time, so it goes on for as long as it pays. An answer that comes after a yield has given away a time slice now counts as a miss. An earlier trial of forced polling made a lone call 4.2 times as fast. **This version was not timed.**
+Polling hides that idle time, so it goes on for as long as it pays. An answer that comes after a yield has given away a time slice now counts as a miss. 
+On four idle cores of a machine with 20 busy ones, **a lone call fell from 429 µs to 175**, as medians of three runs. Its CPU rose from 478 µs to 712.
 
 ## Large values
 

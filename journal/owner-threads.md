@@ -17,19 +17,24 @@ At [full size](where-the-time-goes.md) the owner's loop was the bound, and the k
 
 A process with fewer than four cores starts no such thread. Each thread measures how far it is behind, so its delay is not taken for a peer's silence.
 
-## What it moves
+## The comparison
 
-This is one run of the main job on 24 nodes, which shared four cores with the driver on a busy machine. One thread had 16 of the links. [The script](patches/drivers-cpu-by-phase.patch) also lets a variable set the number of threads.
+**The threads did not clearly win at the size that one machine allows.** This is the main job with steps of 0.05 ms on 96 nodes, which shared 24 quiet cores, and a driver with eight.
+The figures are µs for each call, in three runs. [The script](patches/drivers-cpu-by-phase.patch) sets the number of threads.
 
-| µs of CPU | The loop | The links' thread |
-|---|---|---|
-| A call of a chain, with the desks | 15.8 | 6.3 |
-| A stress call | 79.8 | 27.1 |
+| | Threads | Time | The loop | The links' threads | The caller |
+|---|---|---|---|---|---|
+| Chains and desks | 0 | 13.3 to 15.5 | 11.4 to 13.3 | | 9.8 to 11.8 |
+| | 3 | 13.3 | 10.2 to 11.3 | 6.6 to 7.6 | 9.7 to 11.1 |
+| Stress | 0 | 82 to 101 | 78 to 95 | | 64 to 73 |
+| | 3 | 90 to 126 | 80 to 101 | 104 to 117 | 76 to 114 |
 
-So that thread did about a quarter of the work. If all of it had been the loop's, a driver with a core to spare gains a third in its rate, and more with more of its links there.
+Chains were up to a tenth faster, and stress was no faster. The runtime's CPU in the driver rose by a half, and in stress it doubled.
+The caller is busy for three quarters of the time, so the loop is fed a few calls at a time. It probably spends what it saves on more turns, which was not profiled.
 
-**The same job was not run with the threads off,** so the cost of handing over, and of freeing on another thread, is not known. The design landed on the figures above alone. The comparison to make is `by_phase.py 128 16000 0 3` on 32 quiet cores.
+**A wrong guess.** The design landed before this comparison, because in one run on 24 nodes a links' thread had done a quarter of the work. We took that for work that had left the loop, and most of it seems to be new.
+It can pay only where the loop is the bound and has thousands of links. If a run at full size shows no gain either, revert 3760f05a.
 
 ## What stands in the way
 
-The other three quarters are the core's tables, which [are flat and miss the cache](owner-on-many-nodes.md). More threads for links cannot shorten those, and twice the limit needs a loop that is over ten times as fast.
+The rest is the core's tables, which [are flat and miss the cache](owner-on-many-nodes.md). More threads for links cannot shorten those.
