@@ -183,3 +183,23 @@ def test_a_task_may_follow_as_long_a_chain_of_cached_properties_as_one_process(c
         report(last_rate(), lambda: found)
     """
     check(source, market=CURVES, may_refuse=False)
+
+
+def test_a_modules_set_pops_the_member_that_it_pops_in_the_caller(check):
+    slots = """
+        FREE = set(range(8))
+
+        def borrow():
+            FREE.add(slot := FREE.pop())
+            return slot
+    """
+    source = """
+        import slots
+        slots.borrow(), slots.borrow()
+        handle = tenure.remote(slots.borrow).remote()
+        report(slots.borrow(), lambda: tenure.get(handle))
+    """
+    check(source, slots=slots)
+
+
+OPEN_CASES = {"test_a_modules_set_pops_the_member_that_it_pops_in_the_caller": "caller-71"}
