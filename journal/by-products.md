@@ -61,6 +61,9 @@ The tests whose programs must raise with no declaration showed three more faults
 
 Reading found a fourth. Undoing a library's plain object in place would have put back a reader's count of rows, and not its native parser.
 
+A tester then wrote 16 programs to break the rule, and seven were silently wrong. In three the variable guarded or indexed a `local` one, which the worker then did not fill. Three had an address, a hash or a descriptor in a dict, and one ran a set-up from a table.
+So nothing is taken beside a `local` variable, nor if its code uses `id`, `hash` or a package that has the process's own state.
+
 **The table of such calls is a list, and so may miss one.** A flag that guards another setting inside NumPy, pandas or the standard library, through a call whose result is used, is taken. That was an error before, and is now part of known-26.
 
 ## A builder's change to a cached result

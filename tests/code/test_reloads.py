@@ -1,8 +1,11 @@
 """After the driver reloads a module, later calls run the new code, and earlier ones keep the old."""
 
+import importlib.util
 import textwrap
 
 import pytest
+
+from tenure._code import loaded_text
 
 START = """
 import importlib, os, pathlib, signal, sys, tenure
@@ -133,6 +136,24 @@ def test_a_search_for_an_edited_module_sends_nothing(run):
         importlib._bootstrap._find_spec("desk.rates", sys.modules["desk"].__path__)
         assert run(rates.rate) in (1, ["desk.rates"])
         """)
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize(
+    ("old", "new", "is_same"),
+    [
+        ("return dict(a=1)", "return dict(b=1)", False),
+        ("return (1, 0.0)", "return (1.0, -0.0)", False),
+        ("try: a(); b()\n except E: pass", "a()\n try: b()\n except E: pass", False),
+        ("try: a()\n except E: pass", "\n try: a()  # It has moved.\n except E: pass", True),
+    ],
+)
+def test_an_edit_is_told_from_the_loaded_code(tmp_path, old, new, is_same):
+    (file := tmp_path / "rates.py").write_text(f"def rate():\n {old}")
+    spec = importlib.util.spec_from_file_location("rates", file)
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    file.write_text(f"def rate():\n {new}")
+    assert loaded_text.is_loaded(spec, module) == is_same
 
 
 EDITS = {

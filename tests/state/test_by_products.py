@@ -164,6 +164,28 @@ REFUSED = {
         STATE = {}
         def work(): return STATE.setdefault("scratch", uuid.uuid4().hex)
         """,
+    "a count that guards a local table": """
+        STATE, TABLE, __tenure_local__ = [0], {}, ["TABLE"]
+        def work():
+            STATE[0] += 1
+            if STATE[0] == 1: TABLE["fee"] = 5
+            return TABLE.get("fee")
+        """,
+    "an index into a local list": """
+        STATE, POOL, __tenure_local__ = {}, [], ["POOL"]
+        def place(name): return STATE.setdefault(name, len(STATE))
+        def work(): return POOL.insert(place("a"), "a"), len(POOL)
+        """,
+    "a list of the steps that have run": """
+        import csv
+        STEPS, STATE = [lambda: csv.register_dialect("desk")], []
+        def work():
+            while len(STATE) < len(STEPS): STATE.append(STEPS[len(STATE)]())
+            return csv.list_dialects()
+        """,
+    "an address": "STATE = {}\ndef work(): return STATE.setdefault(id(work), len(STATE))",
+    "a hash": "STATE = {}\ndef work(): return STATE.setdefault(hash('usd'), len(STATE))",
+    "a descriptor": "import os\nSTATE = {}\ndef work(): return STATE.setdefault('file', os.open(__file__, 0))",
     "a name that each import chooses": """
         import uuid
         STATE = {"scratch": uuid.uuid4().hex}

@@ -1494,7 +1494,6 @@ EXPECTED_ERRORS = {
 BY_PRODUCTS = {
     "test_a_task_agrees_with_one_process_about[W109-index]": ALL,
     "test_a_task_agrees_with_one_process_about[a log that the task reads through a dict]": ALL,
-    "test_a_task_agrees_with_one_process_about[a number from a descriptor]": ALL,
     "test_a_task_agrees_with_one_process_about[a word in prose]": ALL,
     "test_a_workers_import_makes_what_the_callers_did_of[a curve that thousands of trades have]": ALL,
     "test_a_workers_import_makes_what_the_callers_did_of[a set-up of the decimal context]": ALL,

@@ -1,5 +1,6 @@
 """Tells whether a module's functions are those of its file, whichever tool has reloaded or patched them."""
 
+import bisect
 import dis
 import gc
 import warnings
@@ -65,11 +66,15 @@ def _functions_in(module: ModuleType) -> list[FunctionType]:
 def _meaning_of(code: CodeType) -> object:
     """It leaves out lines, and the choice of instructions, which depends on the text around a function."""
     steps = [it for it in dis.get_instructions(code) if it.opname not in _WITHOUT_MEANING]
+    offsets = [it.offset for it in steps]
 
     def argument_of(step: dis.Instruction) -> object:
         if step.opcode in dis.hasjrel:
-            return sum(it.offset < step.argval for it in steps)
-        return _meaning_of(step.argval) if type(step.argval) is CodeType else (type(step.argval), step.argval)
+            return bisect.bisect_left(offsets, step.argval)
+        value = code.co_consts[step.arg or 0] if step.opcode in dis.hasconst else step.argval
+        return _meaning_of(value) if type(value) is CodeType else repr(value)  # That tells 1 from 1.0.
 
     operations = [(it.opname.replace("LOAD_METHOD", "LOAD_ATTR"), argument_of(it)) for it in steps]
-    return bytecode.parameters_of(code), code.co_freevars, operations
+    entries = vars(dis.Bytecode(code))["exception_entries"]
+    handlers = [[bisect.bisect_left(offsets, at) for at in (it.start, it.end, it.target)] for it in entries]
+    return bytecode.parameters_of(code), code.co_freevars, operations, handlers

@@ -71,7 +71,7 @@ class Uses:
         self._functions_left = most_functions
         self._words_in = data_flow.words_read_by if only_reads else data_flow.words_in
         self.words, self._packages = set[str](), set[str]()
-        self._patches_a_library = False
+        self._patches_a_library = self._uses_addresses = False
         self._called_for_effect = set[str]()
         """The packages that a statement calls and takes no result from."""
         self._owners: list[Mapping[str, Any]] = []
@@ -114,6 +114,15 @@ class Uses:
     def calls_for_effect(self) -> bool:
         """Whether it calls any library just for the effect, other than to log, to wait or to raise."""
         return not self._called_for_effect <= {"builtins", "logging", "time"}
+
+    @property
+    def depends_on_its_process(self) -> bool:
+        """Whether it may compute an address, a descriptor or a name, or change the process unseen."""
+        return (
+            self._uses_addresses
+            or not self._packages.isdisjoint(built_in_declarations.OF_THE_PROCESS)
+            or not self.words.isdisjoint(built_in_declarations.FOR_ONE_PROCESS)
+        )
 
     def _may_keep_something(self, package: str) -> bool:
         exceptions = built_in_declarations.KEEP_NOTHING.get(package)
@@ -171,6 +180,9 @@ class Uses:
             return [_package_of(it) for it in homes if not _is_job(it)]
 
         for each in codes:
+            if not {"hash", "id"}.isdisjoint(each.co_names) and each.co_name != "__hash__":
+                steps = bytecode.steps_of(each)
+                self._uses_addresses |= any(it[:2] in (("global", "hash"), ("global", "id")) for it in steps)
             self._called_for_effect.update(*map(libraries_of, data_flow.called_for_effect_by(each).names))
             patched = (it for it in data_flow.patched_by(each) if is_definition(type(namespace.get(it, sys))))
             self._patches_a_library |= any(map(libraries_of, patched))

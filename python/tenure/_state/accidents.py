@@ -1,8 +1,9 @@
 """Judges from the job's code whether a variable differs by accident, so that a worker may take its value.
 
 The value itself is compared, so only two things can go wrong. The variable may say that a set-up has run,
-which the worker would then skip. Or it may name something that each process needs for itself, such as a
-scratch file. One that the program sets on purpose is refused too, so that it gets `setup` or `send`.
+which the worker would then skip, or that a `local` variable has been filled. Or it may name something that
+only one process has, such as a scratch file or an address. One that the program sets on purpose is refused
+too, so that it gets `setup` or `send`.
 """
 
 import collections
@@ -19,7 +20,7 @@ from inspect import CO_GENERATOR, CO_OPTIMIZED
 from types import CellType, CodeType, FunctionType
 from typing import NamedTuple
 
-from tenure._inspection import modules, reach
+from tenure._inspection import declarations, modules, reach
 from tenure._inspection.digests.built_in_declarations import FOR_ONE_PROCESS
 from tenure._inspection.digests.scope import namespace_of
 from tenure._inspection.memo_shapes import only_logs
@@ -138,10 +139,13 @@ class JobCode:
             uses = Uses([*data, *_functions_of(found)], most_functions=_MOST_FUNCTIONS)
         except OverflowError:
             return True
+        # A worker's own value of a local variable would not be in step with the one that it takes.
+        if uses.covers((it, id(modules.read(modules.split(it)))) for it in declarations.in_force.local):
+            return True
         uses.words -= FOR_ONE_PROCESS
         if uses.may_set_up or Uses(_functions_of(steered)).calls_for_effect:
             return True
-        return not FOR_ONE_PROCESS.isdisjoint(Uses([*data, *_functions_of(direct | steered)]).words)
+        return Uses([*data, *_functions_of(direct | steered)]).depends_on_its_process
 
     @functools.cached_property
     def _read_by_imports(self) -> frozenset[str]:

@@ -10,7 +10,7 @@ import pickle
 from types import CodeType, FunctionType
 from typing import Any
 
-from tenure._inspection import history, modules, reach, sightings
+from tenure._inspection import declarations, history, modules, reach, sightings
 from tenure._inspection.digests import built_in_declarations, libraries
 from tenure._inspection.digests.contents import ATOMS
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
@@ -128,7 +128,7 @@ class Record:
         if copy is None and not has_a_copy:
             return None
         cells = script_globals().get("_ih", ())
-        stamp = history.time, modules.version, len(cells), len(self._running)
+        stamp = history.time, modules.version, declarations.version, len(cells), len(self._running)
         if self._code is None or self._code[0] != stamp:
             self._code = stamp, JobCode(self._running, cells)
         return self._code[1].verdict_on((module, path)), copy and (copy[0].hex(), *copy[1:])

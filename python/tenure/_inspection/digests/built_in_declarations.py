@@ -173,8 +173,11 @@ _OF_OTHER_OBJECTS = "QuantLib contextlib io itertools numba os polars posix pyar
 OF_PLAIN_OBJECTS = KEEP_NOTHING.keys() - _OF_OTHER_OBJECTS.split()
 """Those of them whose objects stand for nothing outside Python, so that they can be copied and put back."""
 
+OF_THE_PROCESS = {"csv", "os", "posix", "random", "sys", "uuid"}
+"""Those of them that have the process's own descriptors, settings or entropy."""
+
 _FOR_ONE_PROCESS = """
-    Thread Timer field_size_limit getpid getrandbits makedirs mkdir urandom uuid1 uuid4
+    Thread Timer fileno get_ident getpid mkdir process_time thread_time
     addLevelName basicConfig captureWarnings dictConfig disable disabled fileConfig handlers propagate
     setFormatter setLevel setLoggerClass setLogRecordFactory
 """
