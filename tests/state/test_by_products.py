@@ -183,6 +183,7 @@ REFUSED = {
             while len(STATE) < len(STEPS): STATE.append(STEPS[len(STATE)]())
             return csv.list_dialects()
         """,
+    "a key that each import chooses": "import uuid\nSTATE = {uuid.uuid4().hex: 1}\ndef work(): return [*STATE]",
     "an address": "STATE = {}\ndef work(): return STATE.setdefault(id(work), len(STATE))",
     "a hash": "STATE = {}\ndef work(): return STATE.setdefault(hash('usd'), len(STATE))",
     "a descriptor": "import os\nSTATE = {}\ndef work(): return STATE.setdefault('file', os.open(__file__, 0))",

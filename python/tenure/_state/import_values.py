@@ -152,10 +152,13 @@ def _labels_in(values: list[object]) -> set[object]:
     """The texts and numbers that may be this process's own, as a run's id or a scratch file's name is."""
     generators = streams.among(reach.objects_in(values, (), Data()).values())
     objects = reach.objects_in(values, {*map(id, generators)}, Data()).values()
-    holders = (it for it in objects if Data()[type(it)] and not streams.is_generator(type(it)))
+    holders = [it for it in objects if Data()[type(it)] and not streams.is_generator(type(it))]
+    keys = (
+        key for it in holders if issubclass(type(it), dict) for key in dict.keys(it)
+    )  # `gc` skips strings.
     found = {
         it
-        for it in (*values, *gc.get_referents(*holders))
+        for it in (*values, *keys, *gc.get_referents(*holders))
         if issubclass(type(it), _LABELS) and it and it == it
     }
     return {it for it in found if not isinstance(it, int) or abs(it) > _LARGEST_COUNT or it == os.getpid()}
