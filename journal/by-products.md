@@ -1,5 +1,9 @@
 # Taking the caller's by-products
 
+**This design lost, and is kept as [a patch](patches/by-products.patch).** Whether a variable is a flag was judged from lists of calls, so a guess decided a value.
+A tester's 16 programs had seven silent wrong answers, each of which had been an error. Longer lists made all seven raise, and could not show that there is no eighth.
+It had made 39 of the tests' programs right with no declaration. The sections on generators, loggers, `tenure adopt`, checkouts and builders describe what was kept.
+
 ## The problem
 
 A new tester's 272 programs raised `StateError` 58 times ([the list](ordinary-programs-tried.md)). About half of those are right on Ray, and had one cause.
@@ -14,9 +18,9 @@ Each shape had been mended by teaching `memo_shapes.py` one more spelling, and t
 | Declare every variable that looks like a cache `send` | Not built. Each new value would start workers, even for a module that no task loads, so programs that work today would slow down. |
 | Take every variable that differs | Not built. It is the simplest rule. But `setup` and `send` say what a value costs and when it is taken, and the design has decided that a setting is declared. |
 | Ask the driver for the value once a worker finds a difference | Rejected on paper. The driver may have moved on, so the same program would raise on some nights. |
-| **Keep a copy of each small variable at each snapshot, and let a worker ask for it** | Chosen. It acts only where a task would have raised, and the comparison still follows. |
+| **Keep a copy of each small variable at each snapshot, and let a worker ask for it** | Built, and taken out again. It acts only where a task would have raised, and the comparison still follows. |
 
-## The rule
+## The rule that was tried
 
 The value is exact, since the worker compares it again. So the guesses only choose between the fork's answer and an error, apart from two dangers.
 
@@ -27,11 +31,11 @@ The value is exact, since the worker compares it again. So the guesses only choo
 A worker that has run tasks takes a later value in place only if no cache, per-worker object, late import or thread can depend on the earlier one. Otherwise a fresh worker runs the task.
 A task that is a caller puts its copies in the snapshot, since the driver has never seen them.
 
-This replaces the rule for strings, numbers and flat lists that an import makes, which was the same exchange for three types.
+It replaced the rule for strings, numbers and flat lists that an import makes, which was the same exchange for three types.
 
 ## Generators with no seed
 
-Only a worker knew that a generator had no seed, so only a module's own variable could have a stream for each task. The driver now notes the entropy that NumPy takes from the system, and a copy carries that.
+Only a worker knew that a generator had no seed, so only a module's own variable could have a stream for each task. The driver now notes the entropy that NumPy takes from the system, and the copy of a script's variable carries that. One inside a module's object needed the by-products.
 The first version treated the script's generator as the worker's own, since its seed sequence arrives beside it, and all tasks drew the same numbers. One of the tester's programs showed that.
 
 ## Loggers
@@ -64,7 +68,7 @@ Reading found a fourth. Undoing a library's plain object in place would have put
 A tester then wrote 16 programs to break the rule, and seven were silently wrong. In three the variable guarded or indexed a `local` one, which the worker then did not fill. Three had an address, a hash or a descriptor in a dict, and one ran a set-up from a table.
 So nothing is taken beside a `local` variable, nor if its code uses `id`, `hash` or a package that has the process's own state.
 
-**The table of such calls is a list, and so may miss one.** A flag that guards another setting inside NumPy, pandas or the standard library, through a call whose result is used, is taken. That was an error before, and is now part of known-26.
+**The table of such calls is a list, and so may miss one.** A flag that guards another setting inside NumPy, pandas or the standard library, through a call whose result is used, is taken. That is why the design was taken out. To bring it back would take a way to see what a function has done in the caller, and not only what it may do.
 
 ## A builder's change to a cached result
 

@@ -208,7 +208,7 @@ def test_parts_grow_once_the_items_are_known_to_be_quick(local):
 
 
 def test_every_item_has_the_state_of_the_call(script, project):
-    project.write({"config.py": "RATE = 1\nTABLE = {}\ndef table(): return TABLE\n"})
+    project.write({"config.py": "RATE = 1\nTABLE = {}\n"})
     source = """
         import os, time, config, tenure
 

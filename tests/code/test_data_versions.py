@@ -3,7 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, local
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -354,9 +354,4 @@ def test_a_workers_import_keeps_what_the_driver_writes_meanwhile(site, prepare):
 
 REMEDIES = {
     "test_a_module_that_came_before_tenure_leaves_no_native_temporary_file": local("model.FILE"),
-}
-
-BY_PRODUCTS = {
-    "test_a_module_that_came_before_tenure_leaves_no_native_temporary_file[control]": ALL,
-    "test_a_module_that_came_before_tenure_leaves_no_native_temporary_file[first]": ALL,
 }

@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from support.remedies import ALL, edit, local, send
+from support.remedies import edit, local, send
 from support.scenes.importing import IN_EACH_PROCESS, start
 
 pytestmark = pytest.mark.by_version
@@ -582,9 +582,4 @@ REMEDIES = {
     "test_a_workers_import_has_the_real_files_of[a slot]": IN_EACH_PROCESS + local("cli.SLOT").naming(),
     "test_a_workers_import_reads_back": IN_EACH_PROCESS,
     "test_a_module_that_was_imported_before_tenure_has_the_arguments_that_it_removed": send("cli.SHOCK"),
-}
-
-BY_PRODUCTS = {
-    "test_an_import_may_use[a temporary file]": ALL,
-    "test_an_import_may_use[a temporary folder]": ALL,
 }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.remedies import ALL, local
+from support.remedies import local
 from tenure._code import folders
 
 MODEL = """
@@ -261,8 +261,4 @@ REMEDIES = {
         "model.__import__", "model.FILE"
     ).naming("The caller has imported model"),
     "test_a_workers_import_removes_its_own_native_temporary_file": local("model.FILE"),
-}
-
-BY_PRODUCTS = {
-    "test_a_workers_import_removes_its_own_native_temporary_file": ALL,
 }

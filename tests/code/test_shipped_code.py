@@ -7,7 +7,7 @@ import zipfile
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, local, send
+from support.remedies import local, send
 from tenure._code.opens import Opens
 
 pytestmark = REPRODUCTION
@@ -810,8 +810,4 @@ REMEDIES = {
         "model.RATE", "model.RATED.size"
     ).naming("model.RATE"),
     "test_import_that_misses_a_saved_table_may_note_the_time": local("model.LOADED"),
-}
-
-BY_PRODUCTS = {
-    "test_task_may_look_for_an_output_or_a_cache_that_it_then_makes": ALL,
 }

@@ -569,7 +569,6 @@ def test_what_is_only_read_is_no_difference_but_a_time_inside_a_list_is(run):
         FRAME = pd.DataFrame({"day": pd.date_range("2024", periods=3, tz="UTC"), "desk": "a", "loss": 1.0})
         FRAME["kind"], MATRIX, BELL = FRAME.desk.astype("category"), scipy.sparse.eye(3).tocsr(), norm(1, 2)
         OTHERS = [np.arange(9)[::2], np.float32(1), decimal.Decimal(1), datetime.datetime.now(), 1j, range(3)]
-        def others(): return OTHERS
         """
     main = """
         import pytest, tenure
@@ -742,10 +741,4 @@ REMEDIES = {
     f"{SAME}[the module that is changed is the first to import tenure]": send("config.RATE"),
     f"{SAME}[a call imports a module afresh, so that it sees a change]": local("late.RATE"),
     "test_no_copy_overwrites_a_singleton_or_cleans_up_for_its_original": send("config.SETTINGS"),
-}
-
-BY_PRODUCTS = {
-    "test_a_project_prints_what_it_does_with_the_standard_pool[an import that read a large value between two changes keeps its other objects]": "data.PRICES",
-    "test_a_project_prints_what_it_does_with_the_standard_pool[calls import in another order than the script did]": "config.PLUGINS",
-    "test_a_project_prints_what_it_does_with_the_standard_pool[large values, library objects and slots are changed in place]": "data.MODEL",
 }

@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, edit, local, send
+from support.remedies import edit, local, send
 
 pytestmark = REPRODUCTION
 
@@ -297,10 +297,4 @@ REMEDIES = {
     **{f"{BEGUN}[{it}]": send(f"report.{it}") for it in ("once", "once_with_no_result")},
     f"{BEGUN}[default]": send("report.default.__defaults__").naming("report.default"),
     f"{BEGUN}[object_with_a_lock]": send("report.LOG"),
-}
-
-BY_PRODUCTS = {
-    "test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report[default]": ALL,
-    "test_a_call_does_not_repeat_a_set_up_that_has_begun_a_report[object_with_a_lock]": ALL,
-    "test_graphs_keep_their_own_generator_behind_a_later_import[first_use]": "dice.OWN",
 }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.remedies import ALL, edit, local, send
+from support.remedies import edit, local, send
 from support.scenes.changed_modules import imported_first, run
 
 pytestmark = pytest.mark.by_version
@@ -440,12 +440,4 @@ REMEDIES = {
         "tenure.setup(__import__, 'book'), tenure.setup(__import__, 'swap')\ndef read",
         "book.NAMES",
     ),
-}
-
-BY_PRODUCTS = {
-    "test_a_dask_graph_has_a_setting_in_a_closure": ALL,
-    "test_a_project_prints_what_it_does_after_a_fork[W104: an import has made a default, a closure and a sample of a large value]": ALL,
-    "test_a_project_prints_what_it_does_after_a_fork[W181: a changed object is also in a slot, under a tuple key and in a large list]": "market.CURVE",
-    "test_a_project_prints_what_it_does_after_a_fork[a new object has a lock]": ALL,
-    "test_a_project_prints_what_it_does_after_a_fork[settings in a closure, a default and a library's object]": "config.BASE config.get",
 }

@@ -253,13 +253,14 @@ for rate in "123":
 def test_a_caller_may_fill_a_memo_between_its_calls(script, tmp_path):
     (tmp_path / "model.py").write_text("C = {}\ndef get(k):\n if k not in C: C[k] = [k]\n return C[k]")
     script("""
-        import os, tenure, model
+        import os, pytest, tenure, model
         tenure.init(num_cpus=1)
         task = tenure.remote(lambda key: (model.get(key), os.getpid()))
         results = [tenure.get(task.remote(model.get(it)[0] + 2)) for it in range(6)]
         assert results == [([it + 2], results[0][1]) for it in range(6)], results
         model.get(0)[0] = 5
-        assert tenure.get(task.remote(0))[0] == [5]
+        with pytest.raises(tenure.exceptions.StateError, match="model.C"):
+            tenure.get(task.remote(0))
         """).succeed()
 
 

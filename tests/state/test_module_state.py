@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.remedies import ALL, local, send, setup
+from support.remedies import local, send, setup
 
 pytestmark = pytest.mark.by_version
 
@@ -540,12 +540,4 @@ REMEDIES = {
     "test_a_task_runs_a_set_up_that_the_driver_has_run[a flag in an instance]": setup(
         "case.check()", "case.FORMATS"
     ),
-}
-
-BY_PRODUCTS = {
-    "test_a_task_finds_in_a_module_what_the_driver_does[a number that is added to is no counter]": ALL,
-    "test_a_task_finds_in_a_module_what_the_driver_does[a set of what is loaded travels with its table]": ALL,
-    "test_a_task_finds_in_a_module_what_the_driver_does[a setting beside a counter travels]": "case.CALLS",
-    "test_a_task_finds_in_a_module_what_the_driver_does[a table of another module is filled once]": ALL,
-    "test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process[a log]": "notes.DAYS",
 }

@@ -11,7 +11,7 @@ import textwrap
 
 import pytest
 
-from support.remedies import ALL, edit, local, send, setup
+from support.remedies import edit, local, send, setup
 
 pytestmark = pytest.mark.by_version
 
@@ -2291,7 +2291,7 @@ EXPECTED_ERRORS = {
 
 
 ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.ENGINE")
-FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("os.environ.IS_LOADED")
+FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
 HISTORY = send("pricing.HISTORY")
 NEEDED = {
     "a result's maker and its reader change one global": edit(
@@ -2395,12 +2395,4 @@ REMEDIES = {
     + send("memo.PRICER.rate").naming(),
     "test_what_a_driver_drops_from_a_modules_registry_is_let_go": local("registry.KEPT"),
     "test_a_counter_that_the_driver_and_its_tasks_add_to_needs_no_new_workers": local("stats.CALLS"),
-}
-
-BY_PRODUCTS = {
-    "test_a_counter_that_the_driver_and_its_tasks_add_to_needs_no_new_workers": ALL,
-    "test_a_program_gives_what_it_gives_in_one_process[a child has the modules that its parent has]": "engine.ENGINE",
-    "test_a_program_gives_what_it_gives_in_one_process[a module has what it copied from one that the driver had changed]": "engine.ENGINE",
-    "test_a_program_gives_what_it_gives_in_one_process[a table that the driver has loaded is not loaded again]": "book.TRADES",
-    "test_a_program_gives_what_it_gives_in_one_process[what the driver loaded for itself does no harm]": "config.IS_LOADED config.LOCK config.RNG",
 }

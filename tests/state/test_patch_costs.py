@@ -3,7 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, local, send
+from support.remedies import local, send
 
 pytestmark = REPRODUCTION
 
@@ -163,10 +163,4 @@ REMEDIES = {
     "test_a_modules_read_only_view_follows_its_base_and_takes_no_memory": send("case.PRICES"),
     "test_a_changed_array_whose_size_differs_by_machine": send("case.TABLE"),
     "test_a_task_that_is_found_by_its_name_can_count_its_calls": local("case.CALLS"),
-}
-
-BY_PRODUCTS = {
-    "test_a_modules_read_only_view_follows_its_base_and_takes_no_memory[control]": ALL,
-    "test_a_task_that_is_found_by_its_name_can_count_its_calls[control]": ALL,
-    "test_a_task_that_is_found_by_its_name_can_count_its_calls[ten]": ALL,
 }

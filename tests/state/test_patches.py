@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.remedies import ALL, edit, local, send, setup
+from support.remedies import edit, local, send, setup
 
 pytestmark = pytest.mark.by_version
 
@@ -265,9 +265,4 @@ NEEDED = {
 REMEDIES = {
     **{f"test_a_task_has_what_the_driver_has_if[{name}]": it for name, it in NEEDED.items()},
     "test_a_child_has_its_parents_changes_on_top_of_the_drivers": send("case.RATES"),
-}
-
-BY_PRODUCTS = {
-    "test_a_task_has_what_the_driver_has_if[a later import makes a dict at the address of a freed one]": ALL,
-    "test_a_task_has_what_the_driver_has_if[an object moves to another variable]": ALL,
 }

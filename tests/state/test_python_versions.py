@@ -8,7 +8,7 @@ syntax or the method. The programs use only the standard library, since NumPy's 
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, as_set_up, cases, local, send
+from support.remedies import as_set_up, cases, local, send
 from support.scenes.other_pythons import result_of
 from support.scenes.other_pythons import site as site
 
@@ -653,14 +653,4 @@ REMEDIES = {
     "test_an_import_that_calls_a_generic_function_sees_the_drivers_change": as_set_up(
         "config.CURVE[0] = 5.0", "config", "config.CURVE model.BASE"
     ),
-}
-
-BY_PRODUCTS = {
-    "test_a_child_counts_each_trade_once_in_a_book_that_its_parent_has_loaded[3.13]": ALL,
-    "test_a_child_counts_each_trade_once_in_a_book_that_its_parent_has_loaded[3.14]": ALL,
-    "test_a_child_counts_each_trade_once_in_a_book_that_its_parent_has_loaded[control]": ALL,
-    "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice[3.12]": "curves.IS_LOADED",
-    "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice[3.13]": "curves.IS_LOADED",
-    "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice[3.14]": "curves.IS_LOADED",
-    "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice[control]": "curves.IS_LOADED",
 }

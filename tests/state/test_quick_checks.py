@@ -243,7 +243,6 @@ def test_a_large_packages_digests_do_not_go_with_each_function_and_are_still_com
         assert tenure.get([read.remote(), tenure.remote(lambda: tenure.get(read.remote())).remote()]) == [7, 7]
         rates.R7 = [8]
         assert tenure.get(read.remote()) == 8 and len(pickle.dumps(_state.current())) < 2000
-        def ninth(): return rates.R9
         rates.R9.append(0)
         del vars(rates)["R10"]
         try:

@@ -7,7 +7,7 @@ import textwrap
 
 import pytest
 
-from support.remedies import ALL, as_set_up, cases, local, send, setup
+from support.remedies import as_set_up, cases, local, send, setup
 from support.scenes.one_process import compare
 
 BOOK = {
@@ -699,15 +699,4 @@ REMEDIES = {
 
 EXPECTED_ERRORS = {
     "test_a_task_uses_a_library_whose_module_has_a_class_of_its_own": "has no attribute 'digits'",
-}
-
-BY_PRODUCTS = {
-    "test_a_known_difference_in_a_risk_program_is_gone[W241]": ALL,
-    "test_a_known_difference_in_a_risk_program_is_gone[W243-cache]": ALL,
-    "test_a_known_difference_in_a_risk_program_is_gone[W245]": "rates.BOOK",
-    "test_a_risk_program_gives_what_it_gives_in_one_process[shocks inside shocks-dask]": ALL,
-    "test_a_risk_program_gives_what_it_gives_in_one_process[shocks inside shocks-tasks]": ALL,
-    "test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder[closure]": ALL,
-    "test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder[partial]": ALL,
-    "test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder[view]": ALL,
 }

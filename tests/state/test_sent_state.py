@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from support.remedies import ALL, as_set_up, cases, local, send, setup
+from support.remedies import as_set_up, cases, local, send, setup
 
 pytestmark = pytest.mark.by_version
 
@@ -1489,13 +1489,4 @@ REMEDIES = {
 EXPECTED_ERRORS = {
     "test_a_task_may_pack_its_package_beside_a_file_that_git_ignores": "The file was not sent",
     "test_native_code_may_write_a_file_that_git_ignores": "unable to open database file",
-}
-
-BY_PRODUCTS = {
-    "test_a_task_agrees_with_one_process_about[W109-index]": ALL,
-    "test_a_task_agrees_with_one_process_about[a log that the task reads through a dict]": ALL,
-    "test_a_task_agrees_with_one_process_about[a word in prose]": ALL,
-    "test_a_workers_import_makes_what_the_callers_did_of[a curve that thousands of trades have]": ALL,
-    "test_a_workers_import_makes_what_the_callers_did_of[a set-up of the decimal context]": ALL,
-    "test_a_workers_import_makes_what_the_callers_did_of[a variable that the script has parted from its holder]": ALL,
 }

@@ -169,7 +169,3 @@ NEEDED = {
     "a limit that the driver has raised again": send("case.STATE"),
 }
 REMEDIES = {f"test_a_task_has_no_set_up_that_its_driver_lacks[{name}]": it for name, it in NEEDED.items()}
-
-BY_PRODUCTS = {
-    "test_a_task_has_no_set_up_that_its_driver_lacks[a cache of draws]": "case.FIRST",
-}

@@ -3,7 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import ALL, send
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -136,8 +136,4 @@ REMEDIES = {
     ).naming("case.TABLE"),
     "test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values": send("case.CALLS"),
     "test_a_variable_may_share_an_entry_with_the_registry": send("registry.PLUGINS"),
-}
-
-BY_PRODUCTS = {
-    "test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values": ALL,
 }

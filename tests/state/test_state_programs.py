@@ -321,7 +321,7 @@ program("decimal, NumPy and pandas options", """
 program("an unseeded generator in a module", 'import paths\nprint("OUT", runner.run(paths.mean, [10**5]))',
     paths="import numpy\nrng = numpy.random.default_rng()\ndef mean(n): return round(float(rng.random(n).mean()), 1)")
 program("a start time taken at import", 'import audit\nprint("OUT", runner.run(audit.work, [1]))',
-    audit="""
+    "audit.STARTED", declare('tenure.send("audit.STARTED")'), audit="""
     import datetime, logging
     STARTED = datetime.datetime.now()
     def work(n):
@@ -407,7 +407,7 @@ QUANTLIB = """
 program("a QuantLib calendar made at import", 'import dates\nprint("OUT", runner.run(dates.is_open, [1, 2]))',
     dates="import QuantLib as ql\nCALENDAR = ql.TARGET()\ndef is_open(day): return CALENDAR.isBusinessDay(ql.Date(day, 1, 2024))")
 program("QuantLib set up once behind a flag", 'import dates\nprint("OUT", dates.settle_prepared(1), runner.run(dates.settle_prepared, [2]))',
-    dates=QUANTLIB)
+    "dates._is_ready", declare('tenure.local("dates._is_ready")'), dates=QUANTLIB)
 program("QuantLib's date set by the driver", 'import dates\ndates.set_date(10)\nprint("OUT", runner.run(dates.settle, [2]))',
     dates=QUANTLIB)
 # fmt: on

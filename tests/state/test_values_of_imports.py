@@ -58,6 +58,8 @@ USES_OF_AN_ID = {
     "a function of the module": ("def scratch(): return f'/tmp/{RUN_ID}'", "desk.RATE"),
     "a method": ("class Log:\n def path(self): return RUN_ID", "desk.RATE"),
     "the task": ("", "desk.RUN_ID"),
+    "the import": ("len(RUN_ID)", "desk.RATE"),
+    "the body of a class": ("class Log: size = len(RUN_ID)", "desk.RATE"),
 }
 
 
@@ -66,16 +68,6 @@ USES_OF_AN_ID = {
 def test_an_id_that_code_uses_may_be_meant_for_one_process(run, use):
     more, value = USES_OF_AN_ID[use]
     run(RUN_INFO + more, f"assert outcome(lambda: {value}) == ['desk.RUN_ID']")
-
-
-@pytest.mark.parametrize("use", ["len(RUN_ID)", "class Log: size = len(RUN_ID)"])
-def test_a_task_has_the_drivers_id_if_only_the_import_uses_it(run, use):
-    run(RUN_INFO + use, "assert outcome(lambda: getattr(desk, 'run_id'.upper())) == desk.RUN_ID")
-
-
-def test_what_an_import_has_made_from_an_id_may_be_meant_for_one_process(run):
-    desk = RUN_INFO + "SCRATCH = f'/tmp/{RUN_ID}'\ndef scratch(): return SCRATCH"
-    run(desk, "assert outcome(desk.scratch) == ['desk.SCRATCH']")
 
 
 CURRENCIES = "NAMES = list({f'C{it}' for it in range(40)})\ndef first(): return NAMES[:5]\n"
@@ -93,7 +85,7 @@ def test_a_list_keeps_its_own_order_if_the_import_has_used_that(run):
 
 
 def test_a_list_that_a_set_up_has_filled_is_not_taken(run):
-    desk = "import time\nDONE = []\ndef prepare(): time.tzset(), DONE.append('library')"
+    desk = "DONE = []\ndef prepare(): DONE.append('library')"
     run(desk, "desk.prepare(); assert outcome(lambda: desk.DONE) == ['desk.DONE']")
 
 

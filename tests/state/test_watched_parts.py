@@ -84,9 +84,5 @@ def test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made(site, kind
 
 REMEDIES = {
     "test_a_task_sees_that_a_value_has_moved_next_door": send("case.A", "case.B").naming("case.A"),
-    **{
-        f"test_a_task_sees_that_a_value_has_moved_next_door[{it}]": send("case.A", "case.B").naming("case.B")
-        for it in ("control_lists", "lists", "sets")
-    },
     "test_a_task_sees_what_a_thread_set_while_an_earlier_call_was_made": send("case.OPTIONS"),
 }

@@ -11,9 +11,6 @@ Under its own name, the case has the remedy and must pass. With `[undeclared]` a
 and a `StateError` that names the remedy's variables must end its program. So neither accepts a wrong value.
 A program whose calls each lack another variable goes on until all have been named.
 
-A file's `BY_PRODUCTS` lists, for a case, those variables whose values a worker takes with no declaration. The
-error need not name them. With `ALL`, the case must pass both with its remedy and without.
-
 Scripts get the remedy from `Site.start` and `Program.script`, and this process has its declarations too. A test
 that starts a script in another way passes it through `applied`.
 """
@@ -78,7 +75,6 @@ def cases(test, remedies):
 
 REMEDY = pytest.StashKey[Remedy]()
 UNDECLARED = "[undeclared]"
-ALL = None
 
 ENDED = "The program has ended with: "
 _NOTE_ENDING = f"""
@@ -125,10 +121,6 @@ def pytest_collection_modifyitems(items):
         table = getattr(item.module, "REMEDIES", {})
         if remedy := table.get(item.name) or table.get(item.originalname):
             assert remedy.names, f"The remedy of {item.name} does not say what the error must name."
-            taken = getattr(item.module, "BY_PRODUCTS", {}).get(item.name, "")
-            remedy = remedy.naming(
-                *(it for it in remedy.names if taken is not ALL and it not in taken.split())
-            )
             twin = pytest.Function.from_parent(
                 item.parent,
                 name=item.name + UNDECLARED,
@@ -161,7 +153,7 @@ def declarations(request):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item):
-    if not item.name.endswith(UNDECLARED) or not item.stash[REMEDY].names:
+    if not item.name.endswith(UNDECLARED):
         try:
             result = yield
         except BaseException:

@@ -209,7 +209,4 @@ REMEDIES = {
     "test_an_installed_tasks_helper_draws_from_each_workers_own_generator": local(
         "pricing.Model.generator"
     ).naming("pricing.MODEL"),
-    "test_an_installed_tasks_helper_draws_from_each_workers_own_generator[control]": local(
-        "pricing.Model.generator"
-    ).naming("pricing.simulate"),
 }

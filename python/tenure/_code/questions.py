@@ -22,7 +22,6 @@ Subjects = dict[str, Callable[..., object]]
 _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
-    "by_product",
     "first_draw",
     "handed_back",
     "has_data",
@@ -32,8 +31,10 @@ _SAFE_SUBJECTS = {
     "is_only_advanced",
     "is_unseeded",
     "left_changed",
+    "note_code",
     "outputs",
     "saved_at_exit",
+    "value_of_import",
 }
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 

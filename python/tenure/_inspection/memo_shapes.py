@@ -6,8 +6,6 @@ A flag that guards only logging is found here too.
 """
 
 import functools
-import itertools
-from collections.abc import Container
 from types import CodeType
 from typing import Any, Literal, NamedTuple
 
@@ -288,12 +286,3 @@ def _loses_nothing(step: Step) -> bool:
         return not step.argument[1]
     is_named = step.action in ("attribute", "global") and step.argument in _OF_A_WHOLE_KEY
     return is_named or step.action in ("BUILD_STRING", "FORMAT_SIMPLE", "call", "constant", "local", "tuple")
-
-
-def only_logs(code: CodeType, names: Container[str]) -> bool:
-    """Whether it mentions these names only in statements that log or print."""
-    steps = bytecode.steps_of(code)
-    calls = (it for it, then in itertools.pairwise(steps) if (it.action, then.action) == ("call", "drop"))
-    logs = [it for it in calls if any(each.argument in _LOGGING for each in bytecode.target_of(it, steps))]
-    mentions = (it for it in steps if type(it.argument) is str and it.argument in names)
-    return all(any(it.contains(mention) for it in logs) for mention in mentions)

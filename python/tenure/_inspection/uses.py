@@ -57,21 +57,12 @@ def walk(
 
 class Uses:
     def __init__(
-        self,
-        roots: Iterable[object],
-        *,
-        only_reads: bool = False,
-        apart_from: Iterable[object] = (),
-        most_functions: int = sys.maxsize,
+        self, roots: Iterable[object], *, only_reads: bool = False, apart_from: Iterable[object] = ()
     ) -> None:
-        """With `only_reads`, it leaves out what the code only adds to, such as a log or a count.
-
-        It raises `OverflowError` if it comes to more than `most_functions` of the job's.
-        """
-        self._functions_left = most_functions
+        """With `only_reads`, it leaves out what the code only adds to, such as a log or a count."""
         self._words_in = data_flow.words_read_by if only_reads else data_flow.words_in
         self.words, self._packages = set[str](), set[str]()
-        self._patches_a_library = self._uses_addresses = False
+        self._patches_a_library = False
         self._called_for_effect = set[str]()
         """The packages that a statement calls and takes no result from."""
         self._owners: list[Mapping[str, Any]] = []
@@ -109,20 +100,6 @@ class Uses:
     def calls_a_set_up(self) -> bool:
         """Whether it calls such a library just for the effect."""
         return self._patches_a_library or any(map(self._may_keep_something, self._called_for_effect))
-
-    @property
-    def calls_for_effect(self) -> bool:
-        """Whether it calls any library just for the effect, other than to log, to wait or to raise."""
-        return not self._called_for_effect <= {"builtins", "logging", "time"}
-
-    @property
-    def depends_on_its_process(self) -> bool:
-        """Whether it may compute an address, a descriptor or a name, or change the process unseen."""
-        return (
-            self._uses_addresses
-            or not self._packages.isdisjoint(built_in_declarations.OF_THE_PROCESS)
-            or not self.words.isdisjoint(built_in_declarations.FOR_ONE_PROCESS)
-        )
 
     def _may_keep_something(self, package: str) -> bool:
         exceptions = built_in_declarations.KEEP_NOTHING.get(package)
@@ -165,9 +142,6 @@ class Uses:
         if not _is_job(home := namespace.get("__name__")):  # It may be a decorator's wrapper.
             self._packages.add(_package_of(home))
             return [*parts, *(it for it in gc.get_referents(*cells.values()) if callable(it))]
-        self._functions_left -= 1
-        if self._functions_left < 0:
-            raise OverflowError
         codes = [*bytecode.with_inner(code)]
         self.words.update(words := set[str]().union(*map(self._words_in, codes)))
         if not words.isdisjoint(_OF_ANY_VARIABLE):
@@ -180,9 +154,6 @@ class Uses:
             return [_package_of(it) for it in homes if not _is_job(it)]
 
         for each in codes:
-            if not {"hash", "id"}.isdisjoint(each.co_names) and each.co_name != "__hash__":
-                steps = bytecode.steps_of(each)
-                self._uses_addresses |= any(it[:2] in (("global", "hash"), ("global", "id")) for it in steps)
             self._called_for_effect.update(*map(libraries_of, data_flow.called_for_effect_by(each).names))
             patched = (it for it in data_flow.patched_by(each) if is_definition(type(namespace.get(it, sys))))
             self._patches_a_library |= any(map(libraries_of, patched))

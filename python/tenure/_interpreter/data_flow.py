@@ -122,22 +122,6 @@ def words_written_by(code: CodeType) -> frozenset[str]:
     return _inputs_of(code, (it for each in writes for it in target_of(each, steps))).words | assigned
 
 
-def names_changed_by(code: CodeType) -> set[str]:
-    """Those that it assigns, assigns a part of, or calls a method of just for the effect."""
-    steps, found = steps_of(code), set[str]()
-    for step, following in itertools.pairwise(steps):
-        if (is_store := step.action in _STORES) or (step.action, following.action) == ("call", "drop"):
-            path = [it for it in steps if it.start == step.start and step.contains(it)]
-            names = [it.argument for it in path if type(it.argument) is str and it.action != "local"]
-            found.update(names if is_store else names[:-1])
-    return found
-
-
-def returns_a_value(code: CodeType) -> bool:
-    pairs = itertools.pairwise(steps_of(code))
-    return any(then.action == "return" and it[:2] != ("constant", None) for it, then in pairs)
-
-
 @functools.lru_cache(maxsize=4096)
 def called_for_effect_by(code: CodeType) -> Inputs:
     """The globals, imports and parameters that its statements call, or call a method of, and do no more."""

@@ -11,7 +11,7 @@ from tenure._inspection import declarations, digests, drivers_uses, history, mod
 from tenure._interpreter import expiry
 from tenure._native import Parts, Signs, checksum
 from tenure._script_globals import keys
-from tenure._state import by_products, copies, memo_calls, proof, sent, set_ups
+from tenure._state import copies, memo_calls, proof, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
 from tenure._values import references
 
@@ -81,7 +81,6 @@ def forget() -> None:
         _let_go()
         _set_ups[:] = [it for it in _set_ups if not it.call.handles and it not in _of_this_session]
         _of_this_session.clear()
-        by_products.record = by_products.Record()
 
 
 def _stamp() -> tuple[object, ...]:
@@ -212,12 +211,7 @@ def _take() -> Snapshot:
             memos=memo_calls.of_caller(job, given.facts.memos),
         )
         references.forget_places()
-        if given is EMPTY:
-            by_products.record.note(facts.digests)
-            drivers_uses.report()
-        else:
-            changed = by_products.copies_of(facts.digests, given.facts.digests, set())
-            facts = facts._replace(by_products=given.facts.by_products | changed)
+        drivers_uses.report()
         values = _values(given, job, scope, facts)
         later = given.later_globals | _later_globals.changed()
         snapshot = Snapshot(facts, values, (*given.set_ups, *_set_ups), later, _group(given, values, later))

@@ -1,39 +1,49 @@
-"""What a worker does about a variable that differs from its caller's, before it refuses the task.
+"""Values that differ from one import of a module to the next, and that need no declaration all the same.
 
-- It takes the caller's value of one of the `by_products`.
+A worker that finds a difference in one of these asks the driver about it:
+
+- A string, a number or a time that no function mentions, such as a run's id, gets the driver's value.
+- A flat list that has the driver's items in another order, as one made from a set has, is reordered.
 - An `itertools.count` that code only passes to `next` is not compared, and a task that advances it raises.
 - A random generator with no seed is not compared, since each task gets a stream of its own from it.
+
+The first two do not apply if an import has read the variable, since that has seen the worker's own value.
 """
 
 import collections
-import contextlib
 import datetime
 import functools
 import gc
 import itertools
-import os
-import pathlib
+import pickle
 import sys
+import threading
+import traceback
 import uuid
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from inspect import CO_OPTIMIZED
 from types import CodeType, FunctionType
 from typing import Any
 
 from tenure._code import questions
 from tenure._code.unsent import places
-from tenure._inspection import digests, history, modules, reach, refusal, sightings
+from tenure._inspection import declarations, digests, history, modules, reach, refusal, sightings, uses
 from tenure._inspection.modules import Place
-from tenure._inspection.uses import Data
 from tenure._interpreter import bytecode
-from tenure._state import accidents, copies, filling
+from tenure._interpreter.main_module import script_globals
 from tenure._state.draws import watched
-from tenure._state.snapshot import Facts, Snapshot
-from tenure._state.surroundings import leftovers
-from tenure._values import references, streams
+from tenure._values import streams
 
-_LABELS = str, bytes, int, float, datetime.date, datetime.time, pathlib.PurePath, uuid.UUID
-_LARGEST_COUNT, _MOST_BY_PRODUCTS = 1000, 100
+_SCALARS = str, bytes, int, float, datetime.date, datetime.datetime, datetime.time, uuid.UUID
 _WAYS_TO_SEED = {"bit_generator", "seed", "set_state", "setstate", "state"}
+
+
+def _is_scalar(value: object) -> bool:
+    return any(type(value) is kind for kind in _SCALARS)
+
+
+def _is_flat(value: Any) -> bool:
+    return (type(value) is list or type(value) is tuple) and all(map(_is_scalar, value))
 
 
 def _is_counter(value: object) -> bool:
@@ -43,125 +53,119 @@ def _is_counter(value: object) -> bool:
 # The driver's side
 
 
-def is_only_advanced(module: str, path: str) -> bool:
-    name = path.rpartition(".")[2]
-    codes = _functions_that_mention(name)
-    return _is_counter(modules.read((module, path))) and all(bytecode.only_advances(it, name) for it in codes)
+class Answers:
+    """An answer stands for the whole job, so that a rebuild gets it after the variable has changed."""
+
+    def __init__(self) -> None:
+        self._given: dict[tuple[Place, int], str] = {}
+
+    def value(self, module: str, path: str, digest: int) -> str | None:
+        """The pickle of the variable, if it has this digest and a worker may take it."""
+        if (key := ((module, path), digest)) not in self._given:
+            value, name = modules.read((module, path)), path.rpartition(".")[2]
+            may_be_taken = _is_flat(value) or (_is_scalar(value) and not _functions_that_mention(name))
+            may_be_taken &= history.is_as_imported((module, path), value)
+            if not may_be_taken or _is_read_by_an_import(name) or _digest_of(value) != digest:
+                return None
+            self._given[key] = pickle.dumps(value).hex()
+        return self._given[key]
+
+    def note_code(self, module: str, path: str) -> None:
+        """Tells `tenure adopt` if a variable that differs has functions in it, and so is no setting."""
+        objects = reach.objects_in([modules.read((module, path))], (), uses.Data()).values()
+        if any(type(it) is FunctionType or type(it) is reach.Cached for it in objects):
+            sightings.record("has code", f"{module}.{path}")
+
+    def is_only_advanced(self, module: str, path: str) -> bool:
+        name = path.rpartition(".")[2]
+        codes = _functions_that_mention(name)
+        return _is_counter(modules.read((module, path))) and all(
+            bytecode.only_advances(it, name) for it in codes
+        )
+
+    def is_unseeded(self, module: str, path: str) -> bool:
+        """The worker's import gave it no seed. This says that the driver has not given it one since."""
+        generator, name = modules.read((module, path)), path.rpartition(".")[2]
+        if not history.is_as_imported((module, path), generator) or not streams.is_generator(type(generator)):
+            return False
+        codes = [*_functions_that_mention(name), *(it for it in _running_code() if name in it.co_names)]
+        return all(_WAYS_TO_SEED.isdisjoint(bytecode.attributes_of(it, name)) for it in codes)
 
 
-def is_unseeded(module: str, path: str) -> bool:
-    """The worker's import gave it no seed. This says that the driver has not given it one since."""
-    generator, name = modules.read((module, path)), path.rpartition(".")[2]
-    if not history.is_as_imported((module, path), generator) or not streams.is_generator(type(generator)):
-        return False
-    codes = [*_functions_that_mention(name), *accidents.running_code()]
-    return all(_WAYS_TO_SEED.isdisjoint(bytecode.attributes_of(it, name)) for it in codes)
+def _digest_of(value: object) -> int:
+    return digests.digest_of(
+        value, declarations.scope(declarations.in_force, modules.roots(modules.job_modules()))
+    ).digest
+
+
+@functools.cache
+def _code_of(module: str) -> CodeType:
+    code: CodeType = modules.namespace_of(sys.modules[module])["__spec__"].loader.get_code(module)
+    return code
+
+
+def _is_read_by_an_import(name: str) -> bool:
+    return any(name in bytecode.names_read_at_top_level(_code_of(it)) for it in modules.job_modules())
 
 
 def _functions_that_mention(name: str) -> list[CodeType]:
-    return [it for it in accidents.JobCode(accidents.running_code()).users_of([name]) if name in it.co_names]
+    of_modules = (code for it in modules.job_modules() for code in [*bytecode.with_inner(_code_of(it))][1:])
+    codes = itertools.chain(of_modules, _functions_of_the_script())
+    return [it for it in codes if name in it.co_names and it.co_flags & CO_OPTIMIZED]
+
+
+def _running_code() -> list[CodeType]:
+    """The script's, on the stack of its main thread."""
+    stack = traceback.walk_stack(sys._current_frames()[threading.main_thread().ident or 0])
+    return [frame.f_code for frame, _ in stack if frame.f_globals is script_globals()]
+
+
+def _functions_of_the_script() -> Iterator[CodeType]:
+    """One that the main thread is running, such as `main`, is the program and not a task."""
+    script, running = script_globals(), _running_code()
+    defined = (
+        it.__code__ for it in gc.get_objects() if type(it) is FunctionType and it.__globals__ is script
+    )
+    return (it for code in (*running, *defined) for it in bytecode.with_inner(code) if it not in running)
 
 
 # The worker's side
 
 uncompared_counters: dict[str, tuple[object, str]] = {}
 """By name, those that are not compared, each with its `repr` as the import has left it."""
-with_shared_parts = set[Place]()
-"""A function or a value has objects from inside these variables, which a copy would not replace."""
-_imported_labels: dict[Place, set[object]] = {}
 
 
-def differing(snapshot: Snapshot, own: Mapping[str, digests.ModuleDigest]) -> dict[Place, int]:
-    """The variables that may be by-products, with the caller's digests. A singleton is built, not copied."""
-    facts = snapshot.facts
-    found = {
-        (module, path): it.digest
-        for module in own.keys() & facts.digests.keys()
-        if (variables := own[module].variables) != facts.digests[module].variables
-        for path, it in facts.digests[module].variables.items()
-        if (path not in variables or variables[path].digest != it.digest)
-        and (module, path) not in snapshot.values
-    }
-    return {it: found[it] for it in sorted(found) if facts.memos.keys.get(".".join(it)) != (None,)}
+def adopt(callers: Mapping[str, digests.ModuleDigest], imported: Mapping[str, digests.ModuleDigest]) -> bool:
+    """`imported` has the modules that this worker has just loaded. Returns whether it has changed any."""
+    has_changed = False
+    if sightings.folder is not None and places.driver is not None:
+        for difference in digests.differences(callers, imported):
+            questions.ask(places.driver, "note_code", *modules.split(difference.name))
+    for module in imported.keys() & callers.keys() if places.driver is not None else ():
+        for path, own in imported[module].variables.items():
+            expected = callers[module].variables.get(path, own)
+            if expected.digest != own.digest:
+                has_changed |= _adopt((module, path), expected.digest)
+    return has_changed
 
 
-def changes_for(found: Mapping[Place, int], facts: Facts, *, is_first: bool) -> list[Callable[[], object]]:
-    """Those that give the by-products their caller's values. `is_first` if their modules are new here."""
-    changes = list[Callable[[], object]]()
-    if len(found) > _MOST_BY_PRODUCTS:  # Each verdict reads the job's code.
-        found = dict.fromkeys(found if sightings.folder is not None else (), 0)  # No copy has that digest.
-    for place in (it for it in found if it not in with_shared_parts and places.driver is not None):
-        with contextlib.suppress(Exception):  # The comparison then names the variable.
-            changes += _changes_for(place, found[place], facts, is_first)
-    return changes
-
-
-def make(changes: list[Callable[[], object]]) -> None:
-    for change in changes:
-        with contextlib.suppress(Exception):  # The comparison then names the variable.
-            change()
-
-
-def _changes_for(place: Place, digest: int, facts: Facts, is_first: bool) -> list[Callable[[], object]]:
+def _adopt(place: Place, digest: int) -> bool:
     assert places.driver is not None
-    if (
-        not facts.digests[place[0]].needs <= sys.modules.keys()
-    ):  # Loading the copy could run the program again.
-        return []
-    copy = facts.by_products.get((place, digest))
-    if (answer := questions.ask(places.driver, "by_product", *place, digest, bool(copy))) is None:
-        return []
-    fields, drivers = answer
-    copy = copy or (drivers and (bytes.fromhex(drivers[0]), *drivers[1:]))
-    if (verdict := accidents.Verdict(*fields)).is_read_by_an_import or not copy:
-        return []
-    pickled, is_as_imported, entropies = copy
-    own, slots = modules.read(place), accidents.slots_of(place)
-    loaded = copies.Copy(pickled, (), "", has_script_code=False).load(_find_loaded)
-    values = loaded if type(own) is FunctionType else [loaded]
-    is_steered = leftovers.may_have_steered_imports()
-    is_a_constant = is_as_imported and (own is None or issubclass(type(own), _LABELS))
-    if verdict.is_read and (is_steered or is_a_constant) and not _is_reordered(own, loaded):
-        return []
-    if (is_steered or not verdict.is_accidental) and not (is_a_constant or _is_reordered(own, loaded)):
-        return []
-    labels = _imported_labels.setdefault(place, _labels_in([it for it, _ in slots]))
-    if verdict.is_read and not labels <= _labels_in(values):
-        return []
-    streams.entropies.update(entropies)
-    if type(own) is not FunctionType and any(map(references.has_identity, (own, loaded))):
-        if is_as_imported:  # Functions and values refer to that very object, by the variable's name.
-            return [functools.partial(filling.fill, own, loaded)] if filling.can_fill(own, loaded) else []
-        if not is_first:
-            return []
-        with_shared_parts.add(place)
-    return [functools.partial(assign, it) for (_, assign), it in zip(slots, values, strict=True)]
-
-
-def _is_reordered(own: Any, callers: Any) -> bool:
-    """Whether both are flat lists with the same items, as two that were made from a set are."""
-    is_flat = type(own) in (list, tuple) and all(issubclass(type(it), _LABELS) for it in own)
-    return is_flat and type(own) is type(callers) and collections.Counter(own) == collections.Counter(callers)
-
-
-def _find_loaded(module: str, path: str) -> object:
-    return references.value_at(sys.modules[module].__name__, path)
-
-
-def _labels_in(values: list[object]) -> set[object]:
-    """The texts and numbers that may be this process's own, as a run's id or a scratch file's name is."""
-    generators = streams.among(reach.objects_in(values, (), Data()).values())
-    objects = reach.objects_in(values, {*map(id, generators)}, Data()).values()
-    holders = [it for it in objects if Data()[type(it)] and not streams.is_generator(type(it))]
-    keys = (
-        key for it in holders if issubclass(type(it), dict) for key in dict.keys(it)
-    )  # `gc` skips strings.
-    found = {
-        it
-        for it in (*values, *keys, *gc.get_referents(*holders))
-        if issubclass(type(it), _LABELS) and it and it == it
-    }
-    return {it for it in found if not isinstance(it, int) or abs(it) > _LARGEST_COUNT or it == os.getpid()}
+    own = modules.read(place)
+    if not _is_scalar(own) and not _is_flat(own):
+        return False
+    if (answer := questions.ask(places.driver, "value_of_import", *place, digest)) is None:
+        return False
+    value = pickle.loads(bytes.fromhex(answer))
+    if type(value) is not type(own) or (
+        _is_flat(own) and collections.Counter(own) != collections.Counter(value)
+    ):
+        return False
+    if type(own) is list:
+        own[:] = value
+    else:
+        modules.write(place, value)
+    return True
 
 
 def without_excused(differences: Iterable[digests.Difference]) -> list[digests.Difference]:

@@ -15,7 +15,7 @@ from tenure._inspection.digests import definitions, digest_of
 from tenure._inspection.digests.contents import Contents, hold_nothing
 from tenure._inspection.modules import Place
 from tenure._interpreter.bytecode import names_in
-from tenure._state import array_views, caller, import_values
+from tenure._state import array_views, caller
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 from tenure._state.surroundings import library_variables
@@ -149,7 +149,6 @@ def share(part: Part) -> object:
     """Returns this worker's own."""
     place, path, view = part
     value = references.value_at(*place)
-    import_values.with_shared_parts.add(place)
     for depth, position in enumerate(path):
         if (key := (place, path[:depth], type(position) is tuple)) not in _read:
             _read[key] = _children_of(value, _new_contents(), with_members=key[2])

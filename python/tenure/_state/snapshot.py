@@ -11,7 +11,6 @@ from tenure._inspection import digests
 from tenure._inspection.declarations import Declared
 from tenure._native import ObjectRef, checksum
 from tenure._state import baselines
-from tenure._state.by_products import Copies
 from tenure._state.copies import Copy
 from tenure._state.memo_calls import Filled
 from tenure._state.sent import Values
@@ -29,8 +28,6 @@ class Facts(NamedTuple):
     roots: frozenset[str]
     clearings: Any
     memos: Filled = Filled()
-    by_products: Copies = {}  # noqa: RUF012  # It is never changed.
-    """What a task has changed before this call. The driver keeps its own copies."""
 
 
 @dataclasses.dataclass(frozen=True)

@@ -148,20 +148,14 @@ _STATELESS = """
     decimal enum fractions functools genericpath glob gzip hashlib heapq inspect io itertools json math
     numbers operator pathlib pickle posixpath queue random re reprlib shutil statistics string struct textwrap
     thread threading tomllib traceback types typing uuid warnings weakref zlib zoneinfo
-    cachetools dateutil holidays numpy pandas polars pydantic pydantic_core scipy sklearn statsmodels
-    tenure tqdm
+    cachetools dateutil holidays numpy pandas polars scipy sklearn statsmodels tenure tqdm
 """
 KEEP_NOTHING = {
     **dict.fromkeys(_STATELESS.split(), ""),
     **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
     "builtins": "setattr",
     "logging": "addFilter addHandler",
-    "numba": "set_num_threads",
     "pyarrow": "register_extension_type",
-    "sys": "addaudithook meta_path modules path path_hooks set_int_max_str_digits setprofile "
-    "setrecursionlimit setswitchinterval settrace",
-    "yaml": "add_constructor add_implicit_resolver add_multi_constructor add_multi_representer "
-    "add_representer",
     "time": "tzset",
     "QuantLib": "setValue",
 }
@@ -169,17 +163,6 @@ KEEP_NOTHING = {
 is checked. Each has the names of its functions for which that does not hold. A process's id is such state:
 with a count, it names files."""
 
-_OF_OTHER_OBJECTS = "QuantLib contextlib io itertools numba os polars posix pyarrow tenure tqdm weakref yaml"
+_OF_OTHER_OBJECTS = "QuantLib contextlib io itertools os polars posix pyarrow tenure tqdm weakref"
 OF_PLAIN_OBJECTS = KEEP_NOTHING.keys() - _OF_OTHER_OBJECTS.split()
-"""Those of them whose objects stand for nothing outside Python, so that they can be copied and put back."""
-
-OF_THE_PROCESS = {"csv", "os", "posix", "random", "sys", "uuid"}
-"""Those of them that have the process's own descriptors, settings or entropy."""
-
-_FOR_ONE_PROCESS = """
-    Thread Timer fileno get_ident getpid mkdir process_time thread_time
-    addLevelName basicConfig captureWarnings dictConfig disable disabled fileConfig handlers propagate
-    setFormatter setLevel setLoggerClass setLogRecordFactory
-"""
-FOR_ONE_PROCESS = set(_FOR_ONE_PROCESS.split())
-"""Their functions and attributes that each process may have to use for itself, since no check shows that."""
+"""Those of them whose objects stand for nothing outside Python, so that they can be put back."""
