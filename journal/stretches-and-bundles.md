@@ -25,7 +25,7 @@ Each call is still one `Run` and one `Ended`, in shared writes, so that a quick 
 
 ## Measurements
 
-**No goal of issue 87 was met.** On 32 cores the loop was not the bound, so the job gains little there. The loop's cost for a step falls by about a fifth, and bundles gain nothing while the caller is the bound.
+**No goal of issue 87 was met.** On 32 cores the loop was not the bound, so the job gains little there. The loop's cost for a step falls by about a fifth, and bundles gain nothing while the caller is the bound. They halve the loop's cost when the workers are the bound.
 
 These are three alternating runs of 2cf83b4a on 32 cores, with and without merging and bundling. The host took CPU in some runs of each. Each figure is the median, with the range.
 
@@ -41,6 +41,8 @@ These are three alternating runs of 2cf83b4a on 32 cores, with and without mergi
 
 The loop's figures include its polling, and its many small turns while it keeps up with the caller. So they overstate what a call costs a loop that is behind.
 The share with 2 ms steps was cut off the output of these runs, and the tail was not timed alone.
+
+A flood of 150,000 empty calls on four shared cores (2 nodes of 2 CPUs, machine load about 58), with bundles off and on in turn, three runs of each: the loop took 12.5 to 12.9 µs a call without them and 5.9 to 6.7 with them, and the rate went from 54,000–63,000 to 74,000–84,000 a second.
 
 In the replay of [the fleet's model](owner-on-many-nodes.md) on 20 nodes, a step went from 13.6 to 8.5 µs before the tail existed, on a busier machine the second time. It then had 0.13 messages in and 0.12 out.
 **On 2,000 nodes with only 100 calls for each, the same replay was worse:** 64 µs against 22, with 2.35 messages in for each step. The machine's load was about 100, and that run is nearly all start-up, in which
