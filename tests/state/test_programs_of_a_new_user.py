@@ -110,6 +110,12 @@ def test_a_task_is_not_misled_by_an_earlier_ones_change(count_workers, case):
     count_workers(STALE[case])
 
 
+@pytest.mark.parametrize("count_workers", ["module"], indirect=True)
+def test_a_set_gives_up_the_member_that_it_would_in_the_caller(count_workers):
+    source = "FREE = set(range(8))\ndef work(number): return FREE.add(slot := FREE.pop()) or slot"
+    count_workers(source, "work(0), work(0)")
+
+
 COSTLY = {
     "a memo of curves beside QuantLib's date": """
         import QuantLib as ql
@@ -162,6 +168,7 @@ def test_a_call_does_not_read_the_whole_of_a_cache_that_the_driver_is_filling(sc
 
 
 OPEN_CASES = {
+    "test_a_set_gives_up_the_member_that_it_would_in_the_caller[module]": "state-71",
     "test_a_sound_program_runs_unchanged[a memo with a computed key that the driver has used-module]": "desk-53",
     "test_a_sound_program_runs_unchanged[a list that only the driver uses-module]": "desk-54",
     "test_a_sound_program_runs_unchanged[a timed import-module]": "desk-54",
