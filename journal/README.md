@@ -27,6 +27,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |
 | [where-the-time-goes-with-stretches](where-the-time-goes-with-stretches.md), [a-fleet-replaced](a-fleet-replaced.md) | The main job on 192 real cores after the owner's redesign, and a spot fleet that is replaced under a job. |
 | [standing-in-for-ray](standing-in-for-ray.md) | Libraries that import Ray, its pool and serializers, and `tenure profile`. |
+| [stretches-and-bundles](stretches-and-bundles.md), [owner-on-many-nodes](owner-on-many-nodes.md), [owner-threads](owner-threads.md) | Fewer entries and messages in the owner, its cost on 2,000 nodes, and its threads. |
+| [the-check-in-a-container](the-check-in-a-container.md), [repeating-a-call](repeating-a-call.md), [a-task-that-changes-nothing](a-task-that-changes-nothing.md), [a-new-workers-start](a-new-workers-start.md) | The unchanged case in the caller and the worker, and the first call. |
+| [by-products](by-products.md), [reloads](reloads.md) | Why a worker does not take its caller's caches unasked, and editing a module in a notebook. |
 | [costs-of-the-redesigns](costs-of-the-redesigns.md) | Their speed against b2aa64cc. |
 | Second readings of [calls](review-of-actors-calls.md), [the core](review-of-the-core.md), [undoing](review-of-undoing.md), [the namespace](review-of-one-namespace.md), [draws](review-of-draws.md), [saved runs](review-of-saved-runs.md) and [workers' ends](review-of-ends-of-workers.md) | The changed tests, the proofs, and the attempts to break each mechanism. |
 

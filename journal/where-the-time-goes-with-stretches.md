@@ -56,4 +56,4 @@ A lone call on the idle cluster took 4.0 ms, and the slowest 1% took 20 ms.
 3. **The cores are idle beside a ready call for 11% of the chains' time,** though the loop is half idle. That is not traced. The host took 44% of the driver's machine, which delays every refill.
 4. **At full size the driver would still be the bound.** At 11 µs a call in the caller and 15 in the loop, 11 million calls need about 165 s on such a host. That is an estimate, and twice the limit is 27 s.
 
-The cluster was held for 12 minutes, and cost 43 core-hours.
+The cluster was held for 13 minutes, and cost 43 core-hours.
