@@ -14,6 +14,17 @@
 Two costs are not in that table. The first worker on a node made **a round trip to the driver for each `.py` file that it unpacked**, which took 0.4 s for 200 files on one machine.
 And reading a `tenure.toml` imported a codec in the middle of making the ledger, so that the ledger was made twice. Both are gone.
 
+These are release builds on a quiet machine, in three alternating runs with `TENURE_WATCH_PAGES=0`. The later commit also has a faster reading of functions, which is not this page's work.
+
+| Seconds | b8741519 | 1d18fbc3 | Ray 2.61 |
+|---|---|---|---|
+| A new worker | 2.02 (1.97 to 2.12) | 1.11 (1.01 to 1.15) | 0.68 (0.61 to 0.99) |
+| The first submission, in the driver | 1.42 (1.40 to 1.48) | 1.68 (1.67 to 1.69) | 0.01 |
+| From there to the first result | 2.74 (2.66 to 2.78) | 1.61 (1.42 to 1.64) | 0.29 (0.28 to 0.30) |
+| All of it, with the imports and `init` | 4.8 | 3.9 | 3.4, of which `init` is 2.5 |
+
+So the goal of Ray's time is missed, and the driver's part has grown. With no package, the first result takes 0.4 s in both commits, so small tests gain nothing.
+
 ## Reading once
 
 The proof and the ledger read the same graph with two differences: the proof counts a path as relative to the job's folder, and it reads arrays, generators and caches otherwise.

@@ -42,13 +42,30 @@ These are single runs on four cores of a machine with a load of 20 to 100, in a 
 
 Objects as arguments and built-in results were counted and not timed. A task with an array as its argument went from 48 frames to 1.
 
+### On a quiet machine
+
+These are release builds on 32 cores, in three alternating runs. The later commit also has the changes to the caller and the owner, so only the worker's rows show this page's work.
+
+| | b8741519 | 1d18fbc3 | Goal |
+|---|---|---|---|
+| A worker's median CPU between two empty tasks that read the clock, in µs | 61 (59 to 112) | 13 (12 to 20) | 10 |
+| Its thread's CPU for each of 200,000 empty tasks on four workers | 40 (39 to 44) | 23 (20 to 33) | |
+| Those tasks, a second | 94,000 (87,000 to 98,000) | 151,000 (111,000 to 173,000) | 400,000 |
+| An actor's CPU for each call, in µs | 19.5 (18.2 to 20.2) | 6.7 (6.4 to 7.0) | 4 |
+| Pipelined calls of an actor, a second | 50,000 (48,000 to 54,000) | 138,000 (134,000 to 146,000) | 250,000 |
+| A worker's CPU for a step of the main job with 0.2 ms steps, beyond the bare step | 172 (142 to 230) | 87 (75 to 94) | |
+| A worker's CPU for each task beside 200 modules, with `TENURE_WATCH_PAGES=0` | 402 (366 to 923) | 253 (246 to 263) | 100 |
+
+**Every goal is missed.** The second row probably includes polling for the next task, since four workers could run twice that rate. That was not measured.
+The old commit's last row is far below the 7 ms that an earlier study measured on a busy machine.
+
 ## What stands in the way
 
 Of 21 µs for a task in one profile, the signs took 5, the kernel 6, and seeding Python's generator 1. Serialization, copies and locks had the rest, with no function over 0.4.
 The five system calls read the umask, the lowest free descriptor, the output pipes, the live children and the reaped ones. Native code can change each without Python hearing of it, so an exact check needs them.
 
-An actor's call passes through four threads, and 250,000 a second needs each under 4 µs. In one profile the owner's loop took 9.9 µs and the host's 4.9, beside the worker's 11.4.
-The owner's time is flat: 3.1 µs for the answer, 1.6 for the submission, 1.6 for sending, 1.4 on the link, and 0.5 for the read. Its look-ups by sequence number are 1.7 of that. **That path was profiled and not changed.**
+An actor's call passes through four threads, and 250,000 a second needs each under 4 µs. On the quiet machine the worker took 6.7 µs, the owner's loop 4.7, the caller 3.7 and the host's loop 2.1.
+So the worker is the bound, and the owner is next. In a profile on the loaded machine, a fifth of the worker's time was system calls and over a quarter was Python. The owner's 9.9 µs there were flat: 3.1 µs for the answer, 1.6 for the submission, 1.6 for sending, 1.4 on the link, and 0.5 for the read. Its look-ups by sequence number are 1.7 of that. **That path was profiled and not changed.**
 It needs a run of calls as one entry, as [stretches](../docs/design/stretches.md) are for tasks.
 
 Beside a package of 200 modules without `userfaultfd`, a task took 210 to 240 µs on the loaded machine. The worker asks the kernel once for each task, and that question with the pages it then reads was about half of the time.
