@@ -63,3 +63,6 @@ So were the two refusals that follow the order of completion. The writer of vers
 
 Four of the 13 submitted programs differed at version 5. Two lost their tasks' files, because a node may keep scripts under `~/.cache`, and hidden folders were not checked. That folder now counts.
 One appends to a log in its own folder (resume-52), and one changes a file's mode (resume-42).
+After the mend, only those last two differed.
+
+**The goal of about 12 s for 50,000 names is missed.** On a quiet machine with 32 cores, three resumes took 15.2 to 17.2 s. On four cores here, two took 13.3 and 18.7 s, and one at b8741519 took 13.9 s. Those few runs do not show whether it has become slower.
