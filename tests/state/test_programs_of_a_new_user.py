@@ -168,7 +168,7 @@ def test_a_call_does_not_read_the_whole_of_a_cache_that_the_driver_is_filling(sc
 
 
 OPEN_CASES = {
-    "test_a_set_gives_up_the_member_that_it_would_in_the_caller[module]": "state-71",
+    "test_a_set_gives_up_the_member_that_it_would_in_the_caller[module]": "caller-71",
     "test_a_sound_program_runs_unchanged[a memo with a computed key that the driver has used-module]": "desk-53",
     "test_a_sound_program_runs_unchanged[a list that only the driver uses-module]": "desk-54",
     "test_a_sound_program_runs_unchanged[a timed import-module]": "desk-54",
