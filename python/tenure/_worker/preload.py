@@ -42,7 +42,7 @@ _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 # SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
 _HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
-_PASS_CALLS_ON = {__name__, "posixpath", "random", "secrets", "uuid"}
+_PASS_CALLS_ON = {__name__, "posixpath", "random", "secrets", "tenure._values.streams", "uuid"}
 _PASS_CALLS_ON |= {"pathlib", "pathlib._abc", "pathlib._local"}
 _UNREPEATABLE_EVENTS = {
     "os.system": "runs a program",
