@@ -95,7 +95,7 @@ def keep(loan: list, wrong: Ledger) -> tuple[str, int]:
     with _lock:
         _kept.append((time.monotonic() + KEEP_S, loan))
         if len(_kept) == 1:
-            threading.Thread(target=_read_later, args=(wrong,)).start()
+            threading.Thread(target=_read_later, args=(wrong,), daemon=True).start()  # A task waits for any other.
     return os.environ["ACCEPTANCE_NODE"], os.getpid()
 
 
