@@ -9,15 +9,15 @@ The second stage was refused for one test, so its work comes with this one. Half
 | Kind | At b2aa64cc | At b8741519 | Now |
 |---|---|---|---|
 | Lost data | 25 | 5 | 4 |
-| Wrong answers | 56 | 19 | 10 |
+| Wrong answers | 56 | 19 | 11 |
 | Security | 2 | 2 | 2 |
 | Crashes and hangs | 10 | 9 | 9 |
 | Errors in a sound program | 50 | 67 | 63 |
-| Waits and leaks | 55 | 67 | 71 |
+| Waits and leaks | 55 | 67 | 72 |
 
 - **Right answers:** resume-51, known-38, nights-53, nights-55, names-51, names-52, desk-52 and desk-57. So has resume-53, where runs of b2aa64cc were refused.
 - **Proofs that a second reader accepted:** known-36, attempts-4 and seeds-3. **nights-54 left only as a side effect that is repeated.** b2aa64cc did better there, and the patch that would match it still awaits a decision.
-- **New rows:** saved-72, which is what is left of known-38, and caller-71, an older bug.
+- **New rows:** saved-72, which is what is left of known-38, and caller-71 and worker-74, which are older bugs.
 - **Still open:** the losses known-6, resume-52, nights-51 and twins-51, and the wrong answers known-25, known-26, callers-8, ledger-41, ledger-42, draws-2, resume-42 and nights-52.
 - **Found and mended within the stage:** a finalizer's change reached later tasks, the files of tasks beside a submitted script under `~/.cache` were lost, and a kept descriptor read a damaged file after its repair.
 
@@ -44,7 +44,14 @@ Unless a row says otherwise, each figure is the median of three alternating runs
 | 1,000 nodes on one machine: flat tasks, and chains | 0.97 and 0.76 | the same | 0.9 |
 | A resume past 50,000 names | | 15.2 to 17.2 s | 12 s |
 
-ROUND
+| The round, on 32 cores: the median and the range of three runs | b2aa64cc | 1fb54e83 | Goal |
+|---|---|---|---|
+| The main job's share of its limit, with a node killed | 0.856 (0.833 to 0.857) | 0.874 (0.869 to 0.879) | 0.94 |
+| The same with 0.2 ms steps | 0.424 (0.423 to 0.445) | 0.479 (0.470 to 0.485) | 0.65 |
+| Empty tasks a second, in thousands | 91 (86 to 102) | 118 (113 to 146) | 400 |
+| A lone call, in µs | 156 (145 to 216) | 132 (129 to 153) | |
+
+The host was busier during the runs of b2aa64cc, which flatters the new code. 113c2480 was not timed.
 
 **The main job was not run on 1,000 or 2,000 cores.** The hosts took up to 44% of the driver's machine, and the 408 core-hours that are left pay for one such run. That is kept for the last commit.
 [A whole fleet was replaced under a nested job](a-fleet-replaced.md) on real machines, and all 229 books were right.
@@ -54,7 +61,7 @@ ROUND
 | Issue | Landed | Not done |
 |---|---|---|
 | 83 | seeds-3's proof, and two stricter checks in the oracle | 100,000 clean seeds, six model checks, and every failing seed below |
-| 84 | Loggers, queues and estimators are undone. `adopt` handles checkouts and used connections. | Six wrong answers, most false errors, the goal for lines, and the times against Ray |
+| 84 | Loggers, queues and estimators are undone. `adopt` handles checkouts and used connections. | Seven wrong answers, most false errors, the goal for lines, and the times against Ray |
 | 85 | Version 5, and ten rows | Three losses, four wrong answers, resume-43, and the goal for lines |
 | 86 | Two racy tests are mended. | 15 minutes, three runs in a row, and one harness |
 | 87 | Stretches, bundles, the index of busy nodes, threads for links, the native caller and worker, the check in a container, and counts in CI | Every goal of its table, shards, the scans in `Node::tick`, large values, and `breadth.py` against Ray |
@@ -68,7 +75,7 @@ CHECKS
 
 | Tried by somebody else | Result |
 |---|---|
-| Stretches | About 3,700 reads were right, most under kills, pauses and drains. **One run, with cancels and driver pauses of up to 24 s, left stores that were not empty after 45 s.** That is not traced, and has no row. |
+| Stretches | About 3,700 reads were right, most under kills, pauses and drains. **One run, with cancels and driver pauses of up to 24 s, left stores that were not empty after 45 s.** That is not traced (waves-74). |
 | The recorded check, seed 8801, six themes, at a load of 100 to 200 | It had no wrong value, but **every theme had a finding**: waits of up to 27 s, two drains that exited with 1, and two time limits. None is traced. Its judge now allows the one overbooked task, and the records were not judged again. |
 | The worker's fast path | 76 kinds of change in tasks, and 11 in each of three kinds of actor, gave what b8741519 gives, or better. |
 | The check in a container | A random program found no miss. Reading found one, which is mended. It ran under a seccomp filter, and never in Docker. |
@@ -92,7 +99,8 @@ These seeds still fail, and none shows a loss or a wrong value. Plain: 65008736,
 
 | Test | Change |
 |---|---|
-| `does_not_pay_for_a_slow_import_twice`, for which the last stage was refused | Its neighbour's tasks take 0.5 s and not 5 ms, so that a short pause no longer leaves the node idle. Its assertion is the same, and it fails 3 runs of 3 with the rule taken out. It has had no second reader. |
+| `does_not_pay_for_a_slow_import_twice`, for which the last stage was refused | Its neighbour's tasks take 0.5 s and not 5 ms, so that a short pause no longer leaves the node idle. The job has 30 tasks and not 10. Its assertion is the same, and it fails 3 runs of 3 with the rule taken out. A second reader accepted it on that condition, since a CPU now comes free less often. |
+| The soak of `crashing_borrowers_and_nodes_leak_nothing` | Its thread is a daemon. Since tasks began to wait for other threads, each had taken 2 s and kept nothing beyond its end. A second reader found it as strict as at b2aa64cc. It takes 30 s, where it took 123 to over 180. |
 | `a_lane_hangs_up_on_a_large_download` | It waits for no open lane, where it waited for exactly three, which held for only 0.4 s. |
 | Four tests of reloads | They expect the new code, and have new names. |
 | The expected failure of known-43 | A passing test with certificates has its name. The rest of that row has no test. |
