@@ -19,7 +19,8 @@ def test_the_error_does_not_advise_keeping_a_result_that_was_kept(site):
         ref = tenure.remote(keep=True)(lambda: os.urandom(30_000_000)).remote()
         report(run(lambda value: len(value), ref))
         pause()
-        report(run(lambda value: len(value), ref))
+        # The error is held back for 30 s after the loss, in case a copy turns up.
+        report(run(lambda value: len(value), ref, timeout=40))
         """)
     assert driver.read() == 30_000_000
     for node in nodes:
