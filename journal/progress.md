@@ -71,7 +71,24 @@ The host was busier during the runs of b2aa64cc, which flatters the new code. 11
 
 ## Checks
 
-CHECKS
+**No full run of CI passed.** The host took up to 60% of the machine's CPU time.
+
+The first run, on 2cf83b4a, took 47 minutes. 13,274 cases passed, and there were 18 failures, from these seven causes. All are mended.
+
+| Failure | Cause |
+|---|---|
+| Six errors in collecting | Two test files had one name. |
+| Seven cases of `test_one_process` | The runtime's own wake-ups counted as an import's write. |
+| `moved_next_door` | The by-products, which are out again |
+| A module that draws at its import was preloaded. | A new hook on NumPy's seeding |
+| `no_message_panics_a_node_or_a_head` | An overflow in the stretches' code |
+| `a_drain_moves_an_actor` | A driver withdrew its call if a move took over 8 s. |
+| `a_lane_hangs_up_on_a_large_download` | A race in the test |
+
+The second run was on 1fb54e83. Lint, 1,020 Rust tests, 4,000 seeds, the 34 scenarios, the chaos run, Python 3.12 to 3.14, and the tests that run alone or in their own process all passed.
+The soak timed out in its main Python stage. That stage could not have ended in time, so it was stopped after 1,140 passes, and run again in two parts with the most changed folders first.
+PART2
+Only those two tests, the soak's thread and documents have changed since 1fb54e83. The soak's new workload passed three times, which does not show that the timeout of its old one had no cause in this stage.
 
 | Tried by somebody else | Result |
 |---|---|
@@ -93,6 +110,7 @@ These seeds still fail, and none shows a loss or a wrong value. Plain: 65008736,
 - **The links' threads do not clearly win,** and raise the driver's CPU by half or more. Revert 3760f05a if the run at full size shows no gain.
 - A replay of 2,000 nodes with 100 calls each went from 22 to 64 µs a call with stretches, on a loaded machine. A driver's first call took 1.68 s and not 1.42 in one series, and 1.1 and not 1.8 in an earlier one. Neither is traced.
 - **New regressions:** waves-72, where overbooking can make a neighbour pass a tight time limit; loops-72, a driver's needless wake-ups; and saved-71, 50 µs for each task beside large data files. resume-55 and exits-42 now recompute more.
+- `tenure adopt` gives a package with over 100 differing variables one `local` line, which can drop a setting with no error. That has no row or test.
 - Most new tests were not seen to fail first. The variants of the saved runs' format were not tried. Three failures in a run of `tests/rebuilds` and `tests/scheduling` at a load of over 100 were lost unnamed.
 
 ## Tests that went or changed
@@ -101,6 +119,7 @@ These seeds still fail, and none shows a loss or a wrong value. Plain: 65008736,
 |---|---|
 | `does_not_pay_for_a_slow_import_twice`, for which the last stage was refused | Its neighbour's tasks take 0.5 s and not 5 ms, so that a short pause no longer leaves the node idle. The job has 30 tasks and not 10. Its assertion is the same, and it fails 3 runs of 3 with the rule taken out. A second reader accepted it on that condition, since a CPU now comes free less often. |
 | The soak of `crashing_borrowers_and_nodes_leak_nothing` | Its thread is a daemon. Since tasks began to wait for other threads, each had taken 2 s and kept nothing beyond its end. A second reader found it as strict as at b2aa64cc. It takes 30 s, where it took 123 to over 180. |
+| `does_not_advise_keeping_a_result_that_was_kept` | Its read may take 35 s and not 30. The owner holds that error back for 30 s by design, so the test had passed by 0.2 s. A second reader accepted that. |
 | `a_lane_hangs_up_on_a_large_download` | It waits for no open lane, where it waited for exactly three, which held for only 0.4 s. |
 | Four tests of reloads | They expect the new code, and have new names. |
 | The expected failure of known-43 | A passing test with certificates has its name. The rest of that row has no test. |

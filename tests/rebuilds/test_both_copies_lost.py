@@ -20,7 +20,7 @@ def test_the_error_does_not_advise_keeping_a_result_that_was_kept(site):
         report(run(lambda value: len(value), ref))
         pause()
         # The error is held back for 30 s after the loss, in case a copy turns up.
-        report(run(lambda value: len(value), ref, timeout=40))
+        report(run(lambda value: len(value), ref, timeout=35))
         """)
     assert driver.read() == 30_000_000
     for node in nodes:
