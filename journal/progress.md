@@ -87,8 +87,9 @@ The first run, on 2cf83b4a, took 47 minutes. 13,274 cases passed, and there were
 
 The second run was on 1fb54e83. Lint, 1,020 Rust tests, 4,000 seeds, the 34 scenarios, the chaos run, Python 3.12 to 3.14, and the tests that run alone or in their own process all passed.
 The soak timed out in its main Python stage. That stage could not have ended in time, so it was stopped after 1,140 passes, and run again in two parts with the most changed folders first.
-PART2
-Only those two tests, the soak's thread and documents have changed since 1fb54e83. The soak's new workload passed three times, which does not show that the timeout of its old one had no cause in this stage.
+In those, 8,686 cases passed, and two timed out. About 1,200 short cases did not run. One of the two is in the table of changed tests below.
+**`kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow` is not traced, and may be a regression.** It passed in run 1 in 75 s. In run 2 a read before its fault passed 60 s. Four more tries on the otherwise idle machine had not ended when we stopped them, after 95 to 130 s. It is unchanged. Trace it first: 8abc220e is the only change to copies between the runs.
+Only that test, the soak's thread and documents have changed since 1fb54e83. The soak's new workload passed three times, which does not show that the timeout of its old one had no cause in this stage.
 
 | Tried by somebody else | Result |
 |---|---|
