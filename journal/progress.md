@@ -144,3 +144,11 @@ Version 3 of the history began in 73ce48cb, and its final form and sample are in
 2. Give the mechanisms that nobody else ran a tester.
 3. Run the main job at full size, with and without the links' threads. Compare with 113c2480 and Ray, and rewrite the figures of docs/performance.md.
 4. Rewrite the manual, and run the independent check.
+
+## Left unchecked
+
+- The branches `paging-code` and `state-by-products` are not needed. Paging has landed, and the other design is `patches/by-products.patch`.
+- 72 tests have gone since b2aa64cc. About 20 of the first stage's are named only by their file, and nobody has checked the whole list against what replaced them.
+- The row R5 left because `TENURE_TRUST_LOCAL_USERS=1` now works, as issue 89 asks. That is an option, and nobody checked its proof.
+- The recorded check's judge allows one overbooked task, as issue 88 asks. It was read by one other, and has run only against forgeries. Its excuse for a drain that waits for an actor is still too lax.
+- Five duplicates remain in the Rust code, and docs/guarantees.md still has 64 KB.
