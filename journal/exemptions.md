@@ -16,7 +16,7 @@ needless rebuilds for the rest of the run.
   are really running.
 - **Every kill, in every seed,** needs a reason that concerns that worker (`oracle/kills.rs`).
 - **A check first applies its rule as worded.** Only if that fails does it look for an `Exemption`, so the counts are of cases that
-  needed one. A test ties each to a row of [the guarantees](../docs/guarantees.md#the-exceptions).
+  needed one. A test ties each to a row of [the guarantees](../docs/design/exemptions.md).
 
 | Planted bug | Seeds to find it | Found by |
 |---|---|---|

@@ -21,7 +21,7 @@ rules for handles inside values then give promises 2 and 3 with no new message.
 
 Letting the worker `put` the exception would have needed less code, but its arguments would have died with that worker
 while the failed result's owner lived. The failure keeps an abridged report for when the value cannot be had: see
-[the limits](../docs/guarantees.md#the-limits). Half of the simulator's exceptions are values, which its readers fetch.
+[the limits](../docs/guarantees.md#the-exceptions). Half of the simulator's exceptions are values, which its readers fetch.
 
 Deep recursion crashed the worker because a traceback was pickled as nested dictionaries, one for each frame. Only the
 innermost 64 are now kept as frames. The text has all of them.

@@ -44,7 +44,7 @@ In 142 checks the worker that had handed the handles over was dead before the re
 - **A drain ran out of time (D8), in `handing_nodes` 53004.** A parent on that node was waiting for children that ran again and again, since their workers were being killed. One read in that run took 56 s. Its value was right.
 - **Two drains waited for a live actor, and ended with status 1.** The manual said so, and the judge knew that excuse only for a sleeping task. It was given the actor's after those runs.
 - **A dead name goes on saying that its loss is not confirmed (record-51).** A driver loaded a pickled handle while its owner was silent, and the owner had already dropped the result. 23 s after the owner's return, a read still raised the provisional `OwnerLostError`, where `ObjectFreedError` is the truth.
-  [The guarantees](../docs/guarantees.md#what-cannot-be-fixed) describe this, `tests/references/test_handles.py` demands it, and the error's remedy works. The judge still refuses it.
+  [The guarantees](../docs/guarantees.md#the-exceptions) describe this, `tests/references/test_handles.py` demands it, and the error's remedy works. The judge still refuses it.
   The cause is that `load_again_if_unanswered` keeps the old handle when the new load is refused.
 
 ## A second reading of two changes to the judge

@@ -158,7 +158,7 @@ ever, and would then never free what the dead had held.
 
 ## What it excuses
 
-[The guarantees](../docs/guarantees.md#the-exceptions) list every exemption, and each run counts them.
+[The guarantees](../docs/design/exemptions.md) list every exemption, and each run counts them.
 
 It does not model `Want` and `Supply`, printing, or several heads, and a detour round a cut is only a cut
 that ends after 2.2 s.

@@ -1,6 +1,6 @@
 # Known issues that became stated limits
 
-An issue that no runtime can close is of more use in [the guarantees](../docs/guarantees.md#what-cannot-be-fixed), with its reason and a remedy, than in a list of bugs. Its test then
+An issue that no runtime can close is of more use in [the guarantees](../docs/guarantees.md#the-exceptions), with its reason and a remedy, than in a list of bugs. Its test then
 requires the stated behaviour, and is no longer expected to fail.
 
 | Issue | Why nothing can close it | Its test |

@@ -22,7 +22,7 @@ A job goes on trying nodes until the new head first advises it, or for 3 s (`exp
 Where other jobs keep most nodes busy, the job backs off before it finds the idle ones, and the same check can fail. Trying faster would have every job of a full fleet dial every node.
 Nor would it end this: whatever ends an allowed wait may come just before the first check, and a task needs time to reach its node. No fix to the core is left to try.
 
-In what is left, the oracle is stricter than [its own rule](../../docs/guarantees.md#no-ready-task-waits-5-s-while-a-healthy-node-that-fits-it-is-idle): "within the last 5 s the idle node was outside the job's allocation", and a head
+In what is left, the oracle is stricter than [its own rule](../../docs/design/exemptions.md#no-ready-task-waits-5-s-while-a-healthy-node-that-fits-it-is-idle): "within the last 5 s the idle node was outside the job's allocation", and a head
 "has only just begun" to hear both. It could note that for every ready task. But it would then pass runs that it fails now, so it is unchanged.
 
 ## Tests

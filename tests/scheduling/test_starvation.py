@@ -105,7 +105,7 @@ def test_short_task_that_fits_only_a_new_idle_node_runs_there(site):
 
 @pytest.mark.parametrize("seconds", [0, 30])
 def test_workers_are_bounded_for_tasks_that_need_no_cpu(site, seconds):
-    """`docs/guarantees.md` allows this node 96."""
+    """`docs/design/workers.md` allows this node 96."""
     (node,) = site.add_nodes(cpus=8)
     driver = site.start(f"""
         nap = tenure.remote(num_cpus=0)(time.sleep)

@@ -110,7 +110,7 @@ fn run_seeds(
     let tell = |seed, violation: &Violation| eprintln!("seed {seed} fails: {violation}");
     let sweep = sweep(seeds, plan, threads, failures, tell);
     writeln!(out, "{}", sweep.coverage)?;
-    writeln!(out, "{:>14}{:>14}  exemption (see docs/guarantees.md)", "seeds", "cases")?;
+    writeln!(out, "{:>14}{:>14}  exemption (see docs/design/exemptions.md)", "seeds", "cases")?;
     for exemption in Exemption::ALL {
         let Uses { seeds, cases } = sweep.exemptions.get(exemption).copied().unwrap_or_default();
         writeln!(out, "{seeds:>14}{cases:>14}  {exemption:?}")?;

@@ -1,8 +1,8 @@
 //! Every reason for which a check may let something pass, and a count of how often each did.
 //!
 //! A check first applies its rule as worded. Only if that fails does it look for an exemption, and only for
-//! one that concerns that node, that task and that time. Each exemption is a row of `docs/guarantees.md`,
-//! which says in plain words what it allows. A test keeps the two in step.
+//! one that concerns that node, that task and that time. Each exemption is a row of
+//! `docs/design/exemptions.md`, which says in plain words what it allows. A test keeps the two in step.
 
 use std::cell::RefCell;
 use std::hash::{BuildHasher, Hash};
@@ -11,7 +11,7 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 macro_rules! exemptions {
     ($($name:ident),* $(,)?) => {
-        /// An exception to a promise. `docs/guarantees.md` explains each under this name.
+        /// An exception to a promise. `docs/design/exemptions.md` explains each under this name.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub enum Exemption {
             $($name),*
@@ -152,8 +152,8 @@ mod tests {
     use super::Exemption;
 
     #[test]
-    fn the_guarantees_explain_each_exemption_once_and_name_no_other() {
-        let page = include_str!("../../../../docs/guarantees.md");
+    fn the_design_explains_each_exemption_once_and_names_no_other() {
+        let page = include_str!("../../../../docs/design/exemptions.md");
         let section =
             page.split("\n## ").find(|it| it.starts_with("The exceptions")).expect("it has the section");
         let mut documented: Vec<_> =

@@ -720,7 +720,7 @@ fn is_allocated(call: &Call, node: NodeId, machines: &Machines) -> bool {
     machines.get(call.id.owner.node).is_some_and(|it| it.core.may_use(call.job, &call.task.needs, node))
 }
 
-/// Whether the node has as many workers as `docs/guarantees.md` says that it starts freely.
+/// Whether the node has as many workers as `docs/design/workers.md` says that it starts freely.
 fn is_crowded(machine: &Machine, plan: &Plan) -> bool {
     machine.workers().count() as u64 >= 32 + 8 * (plan.nodes[machine.slot].resources.cpu / UNIT)
 }

@@ -36,7 +36,7 @@ const AILMENTS: [(&str, Loss); 2] = [
     ("cut from most nodes", |head, nodes| cuts(head, if nodes > 3 { nodes - 1 } else { nodes }).collect()),
 ];
 
-/// `docs/guarantees.md` adds these up.
+/// `docs/design/clocks.md` adds these up.
 const VERDICT_THROUGH_A_LOSS: Duration = Duration::from_millis(8_700);
 
 fn cuts(head: usize, nodes: usize) -> impl Iterator<Item = Fault> {
