@@ -254,9 +254,9 @@ This was the changelog. It lists each changed default with the bug that caused t
 - A driver's `put`s, and any value over 16 MiB, wait less for memory that the store has not used before.
 - `tenure node --preload MODULES`, and the same for `tenure up`, [imports slow libraries](../docs/operating.md#slow-imports) once on each node.
   Without it, jobs that share nodes no longer import theirs over and over.
-- A task [waits for the node that has its large inputs](../docs/guide.md#where-and-when-tasks-run) while other nodes have work, and
+- A task [waits for the node that has its large inputs](../docs/running-tasks.md#where-and-when-tasks-run) while other nodes have work, and
   values that will be read together are made together. A chain far longer than a job's others starts ahead of earlier tasks.
-- With `backup=True`, a task that runs far longer than others of its function gets a [backup attempt](../docs/guide.md#slow-and-stuck-tasks).
+- With `backup=True`, a task that runs far longer than others of its function gets a [backup attempt](../docs/running-tasks.md#slow-and-stuck-tasks).
 - `timeout=` limits how long a task may run. The last try raises `TaskTimeoutError`.
 - A worker that a signal has stopped is replaced, and its task starts again without using a retry.
 - One node never gets all of a task's tries while another fits it, even if that one is busy or restarting.

@@ -16,6 +16,9 @@ ROOT = Path(__file__).parents[2]
 PAGES = [
     "README.md",
     "docs/guide.md",
+    "docs/moving-a-package.md",
+    "docs/sending-code.md",
+    "docs/pools.md",
     "docs/batches.md",
     "docs/per-worker.md",
     "docs/state.md",
