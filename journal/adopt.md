@@ -31,3 +31,24 @@ With both lines, that job took 7.6 s, beside 8.4 s for a plain loop and 73 s wit
 - The place of a change is found by name in the script and the variable's own module.
 
 A new tester's runs changed two things: a variable that costs workers goes on trial during the run, and one that looks like data is never `local`. [That page](ordinary-programs-tried.md#tenure-adopt) has the numbers.
+
+## What the driver has filled
+
+`--write` still declared `local` some things that the driver had filled, and tasks then lacked them with no error. Ten of the eleven new cases in which the driver sets something failed at first.
+
+**In a library's checkout.** The package's one line was meant to leave its settings their `send` lines. It dropped a setting in four ways: if over 100 variables differed, if the setting held a function, if tasks changed it too,
+and if the driver made it after the line had gone on trial. The cause was the same each time. A setting was sought among the differences from a worker, and those are drowned or no longer seen.
+The driver now compares the package with what its own import left, before each call of the run that tries the line. The line is written only if each variable that the driver has changed has a line of its own.
+
+That costs two of the 30 ordinary programs their automatic line. The driver's use of SymPy changes the assumptions that `oo` and `I` keep, and networkx replaces its functions' code. Both look like settings.
+`adopt` names those variables, gives the line, and leaves it to a person.
+
+| Option | Why not |
+|---|---|
+| Write the line, and list the changed variables beside it | The job would then run with no error and without its setting. |
+| Pass over a change that only adds keys, or fills a `None` | A table of overrides and a market that is loaded late look just so. |
+| Send every changed variable | A library's flag would travel, and its workers would skip a set-up. |
+
+**In any other module.** A variable that tasks change got `local` unless the script's own text changed it. So `desk.load()` was missed. The driver's trace now notes each name that a function writes while no function on the stack tests it.
+Such a variable is no fill on first use, so it gets `send` or is left to a person. What is left is state-81, a fill behind a test. That is the pair of programs in the proof of known-37.
+To close it, `adopt` would have to write no `local` for anything that differs, which includes every flag and cache that the driver has used.

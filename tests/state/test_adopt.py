@@ -174,6 +174,30 @@ DATA = {
         "desk.price(0)\nprint(prices(1), end='')",
         "[7]",
     ),
+    "a table that both change through functions": (
+        "MARKET = {'rate': 0}\ndef load(rate): MARKET['rate'] = rate\n"
+        "def price(bump):\n    found = MARKET['rate'] + bump\n    load(found)\n    return found",
+        "for rate in 10, 20, 30:\n    desk.load(rate)\n    print(prices(1), end='')",
+        "[11][21][31]",
+    ),
+    "an array that the driver fills through its module, and that tasks shock": (
+        "import numpy\nGRID = numpy.zeros(2_000_000)\ndef load(): GRID[:] = 5\n"
+        "def price(at):\n    GRID[at] = -1\n    return GRID[0]",
+        "desk.load()\nprices(1, 2)",
+        None,
+    ),
+    "an object with an unseeded generator, which the driver sets through its module": (
+        "import types, numpy\nENGINE = types.SimpleNamespace(rng=numpy.random.default_rng(), drift=0)\n"
+        "def load(): ENGINE.drift = 5\ndef price(_): return ENGINE.drift + ENGINE.rng.random()",
+        "desk.load()\nprices(1)",
+        None,
+    ),
+    "a table that the driver fills behind a test": (
+        "import numpy\nGRID = numpy.zeros(2_000_000)\ndef load():\n    if not GRID.any(): GRID[:] = 5\n"
+        "def price(at):\n    GRID[at] = -1\n    return GRID[0]",
+        "desk.load()\nprices(1, 2)",
+        None,
+    ),
     "an array that tasks scale": (
         "import numpy\nGRID = numpy.ones(2_000_000)\ndef price(_):\n    GRID[:] *= 2\n    return GRID[0]",
         "prices(1, 2)",
@@ -210,11 +234,48 @@ def test_writing_keeps_what_the_file_has(folder, case):
     assert "# Ours." in folder.toml.read_text("utf-8-sig")
 
 
+LIBRARY = """
+    import os
+    __version__, SETTINGS = "1", {{"rate": 1, "round": abs}}
+    TABLES = {{f"TABLE_{{it}}": {{"order": os.urandom(8)}} for it in range({count})}}
+    globals().update(TABLES)
+    def configure(rate): SETTINGS["rate"] = rate
+    def price(): return SETTINGS["round"](SETTINGS["rate"])
+    """
+PRICE = "print(tenure.get(tenure.remote(quant.price).remote()), end='')"
+# Each has a script, and what that prints after `--write`. The last two may leave the line to a person.
+CHECKOUTS = {
+    "it only reads": (f"import quant, tenure\n{PRICE}", "1"),
+    "it sets": (f"import tenure, quant\nquant.configure(2)\n{PRICE}", "2"),
+    "it sets before it imports tenure": (f"import quant\nquant.configure(2)\nimport tenure\n{PRICE}", "2"),
+    "it sets between calls": (
+        f"import tenure, quant\nfor rate in 1, 1, 1, 2, 1:\n    quant.configure(rate)\n    {PRICE}",
+        "11121",
+    ),
+}
+
+
+@pytest.mark.parametrize("count", [5, 120])
+@pytest.mark.parametrize("case", CHECKOUTS)
+def test_the_line_of_a_librarys_checkout_drops_no_setting(folder, tmp_path, case, count):
+    job, expected = CHECKOUTS[case]
+    (tmp_path / "quant").mkdir()
+    library = LIBRARY.format(count=count)
+    folder.write(job=job, **{"quant/__init__": library}, **{f"quant/part{it}": "" for it in range(100)})
+    listing, run = folder.adopt("--write"), folder.run(sys.executable)
+    if case in ("it only reads", "it sets") or listing.returncode == 0:
+        assert (listing.returncode, run.stdout) == (0, expected), listing.stdout + run.stderr
+        assert folder.declared()["local"] == ["quant"]
+    else:
+        assert "quant needs your choice" in listing.stdout and "StateError" in run.stderr
+
+
 def test_a_missing_script_is_an_error(folder):
     listing = folder.adopt()
     assert listing.returncode == 1 and "there is no script at" in listing.stderr
 
 
 OPEN_CASES = {
+    "test_no_line_is_written_that_would_change_the_answers[a table that the driver fills behind a test]": "state-81",
     "test_no_line_is_written_that_would_change_the_answers[a function that compiles itself]": "desk-60",
 }

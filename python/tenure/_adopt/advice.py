@@ -1,8 +1,8 @@
 """Chooses the declaration for each variable.
 
 A wrong `local` gives wrong answers, so a variable that looks like data never gets one: the driver sets it and
-tasks only read it, or the script itself changes it, or it accumulates, or it cannot be read and the driver
-has used it.
+tasks only read it, or the script itself changes it, or the driver overwrites it through a function, or it
+accumulates, or it cannot be read and the driver has used it.
 """
 
 import collections
@@ -12,13 +12,15 @@ from typing import Literal, NamedTuple
 
 from tenure._adopt import sources
 from tenure._inspection.drivers_uses import ANY
-from tenure._inspection.sightings import Kind, Sighting
+from tenure._inspection.sightings import CODE, Kind, Sighting
 
 _MOST_VALUES_TO_SEND = 2
 """Each value of a sent variable has workers of its own."""
 _FEWEST_LINES_OF_A_LIBRARY = 4
 _MOST_SETTINGS = 100
 """If more variables differ, no two imports of the package are alike, as when hashes order its tables."""
+
+_MOST_NAMES = 12
 
 
 class Advice(NamedTuple):
@@ -30,51 +32,66 @@ class Advice(NamedTuple):
     """A task that costs a worker reports only one of its changes."""
     ends_the_run: bool = False
     """Without this line, the script may take hours."""
+    inside: "dict[str, Advice] | None" = None
+    """For a library's checkout, what each of its variables would get."""
 
 
 def for_all(sightings: Iterable[Sighting], script: Path) -> list[Advice]:
     details = collections.defaultdict[str, dict[Kind, list[str]]](dict)
-    used = collections.defaultdict[str, set[str]](set)
+    mentions = collections.defaultdict[tuple[Kind, str], set[str]](set)
     for kind, name, detail in sightings:
-        if kind == "used":
-            used[name].update(detail.split())
-        else:
+        if kind in ("used", "overwritten"):
+            mentions[kind, name].update(detail.split())
+        elif kind != "set":
             details[name].setdefault(kind, []).append(detail)
     for name in details:
-        others = (words for importer, words in used.items() if not name.startswith(f"{importer}."))
-        if any(ANY in it or name.rpartition(".")[2] in it for it in others):
-            details[name]["used"] = []
+        for (kind, importer), words in mentions.items():
+            if not name.startswith(f"{importer}.") and (ANY in words or name.rpartition(".")[2] in words):
+                details[name][kind] = []
     found = (_for_variable(name, details[name], sources.uses_of(name, script)) for name in sorted(details))
-    return _with_whole_packages([it for it in found if it is not None], details, script)
+    return _with_whole_packages([it for it in found if it is not None], script)
 
 
-def _with_whole_packages(
-    found: list[Advice], details: dict[str, dict[Kind, list[str]]], script: Path
-) -> list[Advice]:
-    """A library's checkout gets one line, which treats it as installed. Its settings keep their lines."""
+def _with_whole_packages(found: list[Advice], script: Path) -> list[Advice]:
+    """A library's checkout gets one line, which treats it as installed. `for_library` completes that."""
     counts = collections.Counter(it.name.partition(".")[0] for it in found)
     for package, count in counts.items():
         if count >= _FEWEST_LINES_OF_A_LIBRARY and sources.is_a_library(package, script):
-            inside = [it for it in found if it.name.startswith(f"{package}.")]
-            settings = [it for it in inside if _is_a_setting(it, details[it.name])]
-            reason = (
-                f"It looks like a library's checkout, and {count} of its variables differ or change. Check "
-                "that the driver sets nothing in it, or else do that with tenure.setup."
-            )
-            is_hopeless = len(settings) > _MOST_SETTINGS
-            whole = Advice(package, "local", reason, may_hide_others=True, ends_the_run=is_hopeless)
-            settings = [
-                it
-                for it in settings
-                if not is_hopeless or sources.uses_of(it.name, script).is_changed_by_script
-            ]
-            found = [*(it for it in found if not it.name.startswith(f"{package}.")), whole, *settings]
+            inside = {it.name: it for it in found if it.name.startswith(f"{package}.")}
+            reason = f"It looks like a library's checkout, and {count} of its variables differ or change."
+            whole = Advice(package, "local", reason, True, count > _MOST_SETTINGS, inside)
+            found = [*(it for it in found if it.name not in inside), whole]
     return found
 
 
-def _is_a_setting(advice: Advice, details: dict[Kind, list[str]]) -> bool:
-    """Whether it is data that the driver has changed, and that tasks only read."""
-    return advice.declaration != "local" and details.keys().isdisjoint(["changed", "fresh start", "has code"])
+def for_library(whole: Advice, sightings: Iterable[Sighting] | None) -> list[Advice]:
+    """`sightings` are those of a run with the package's line on trial, if there has been one.
+
+    That line would hide the driver's changes. So it stands only if each of those has a line of its own.
+    """
+    assert whole.inside is not None
+    prefix = f"{whole.name}."
+    changed = {
+        it.name: it.detail for it in sightings or () if it.kind == "set" and f"{it.name}.".startswith(prefix)
+    }
+    own = {name: it for name, it in whole.inside.items() if name in changed and it.declaration is not None}
+    unclear = [name for name, detail in changed.items() if name not in own or detail == CODE]
+    if sightings is not None and not unclear and len(changed) <= _MOST_SETTINGS:
+        return [whole, *(it for it in own.values() if it.declaration == "send")]
+    if sightings is None or whole.name in changed:
+        finding = (
+            "It is not known whether the driver changes any. That takes a script that imports tenure first."
+        )
+    else:
+        names = sorted(changed, key=lambda it: (it.count("."), it))
+        rest = f", and {len(names) - _MOST_NAMES} more" if len(names) > _MOST_NAMES else ""
+        finding = f"The driver has changed {', '.join(names[:_MOST_NAMES])}{rest}."
+    choice = (
+        "If the driver only uses the library, which fills its caches, add "
+        f'tenure.local("{whole.name}"). Tasks would then lack any setting that you do not make with '
+        "tenure.setup."
+    )
+    return [Advice(whole.name, None, f"{whole.reason} {finding} {choice}")]
 
 
 def _for_variable(name: str, details: dict[Kind, list[str]], uses: sources.Uses) -> Advice | None:
@@ -87,9 +104,11 @@ def _for_variable(name: str, details: dict[Kind, list[str]], uses: sources.Uses)
     case = _case_for_local(details, differences)
     is_data = uses.accumulates or (uses.is_changed_by_script and bool(differences))
     is_data |= "unreadable" in details and "used" in details
-    if case is not None and not is_data:
+    is_overwritten = bool(differences) and "overwritten" in details and uses.is_read
+    if case is not None and not is_data and not is_overwritten:
         return Advice(name, "local", raises + case + where, may_hide_others="fresh start" in details)
-    if unsendable or (differences and "unseeded" in details):
+    may_be_a_flag = is_overwritten and not is_data and "fresh start" in details
+    if unsendable or may_be_a_flag or (differences and "unseeded" in details):
         choice = "Call the function that sets it with tenure.setup. If the driver only reads it, add local."
         return Advice(name, None, raises + choice + where)
     if differences:

@@ -20,8 +20,8 @@ _PAUSE_S = 0.5
 _WIDTH = 100
 
 
-def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]:
-    """Returns the script's status, and what it needs besides these declarations.
+def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice], list[sightings.Sighting]]:
+    """Returns the script's status, what it needs besides these declarations, and what was seen.
 
     A variable that costs workers goes on trial at once. Each new worker reads the lines so far.
     """
@@ -37,9 +37,9 @@ def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]
             while True:
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     run.wait(_PAUSE_S)
-                found = advice.for_all(sightings.read(folder), Path(command[0]))
+                found = advice.for_all(seen := sightings.read(folder), Path(command[0]))
                 if run.returncode is not None:
-                    return run.returncode, found
+                    return run.returncode, found, seen
                 declarations_file.add(Path(folder, FILE), [it for it in found if it.may_hide_others])
                 if any(it.ends_the_run for it in found):
                     run.terminate()
@@ -49,7 +49,9 @@ def _find(command: list[str]) -> tuple[int, list[Advice]]:
     """It runs the script again with the lines so far, if a failure or a fresh start may have hidden more."""
     declared: dict[str, Advice] = {}
     for runs_left in reversed(range(_MOST_RUNS)):
-        status, found = _run(command, [*declared.values()])
+        status, found, seen = _run(command, [*declared.values()])
+        tried = [it for it in declared.values() if it.inside is not None]
+        found += (each for it in tried for each in advice.for_library(it, seen))
         new = {it.name: it for it in found if it.declaration is not None and it.name not in declared}
         declared = {
             name: it for name, it in declared.items() if new.keys().isdisjoint([*prefixes(name)][1:])
@@ -61,7 +63,10 @@ def _find(command: list[str]) -> tuple[int, list[Advice]]:
             "\ntenure adopt: the script is run again with the lines so far.",
             file=sys.stderr,
         )
-    return status, [*declared.values(), *(it for it in found if it.declaration is None)]
+    found += (each for it in new.values() if it.inside is not None for each in advice.for_library(it, None))
+    choices = {it.name: it for it in found if it.declaration is None}
+    withdrawn = {name for name, it in declared.items() if it.inside is not None and name in choices}
+    return status, [*(it for name, it in declared.items() if name not in withdrawn), *choices.values()]
 
 
 def _paragraph(found: Advice) -> str:

@@ -31,7 +31,6 @@ _SAFE_SUBJECTS = {
     "is_only_advanced",
     "is_unseeded",
     "left_changed",
-    "note_code",
     "outputs",
     "saved_at_exit",
     "value_of_import",

@@ -101,6 +101,11 @@ def inherit(callers: Declared) -> None:
     _put_in_force(_inherited.joined(called))
 
 
+def on_trial() -> Declared:
+    """The lines that `tenure adopt` is trying. A fork server must not cache them, since they grow."""
+    return Declared() if sightings.folder is None else _read_file.__wrapped__(sightings.folder)
+
+
 def gather(job: dict[str, ModuleType]) -> Declared:
     _put_in_force(with_those_of(job))
     return in_force

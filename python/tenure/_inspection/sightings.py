@@ -23,8 +23,11 @@ Kind = Literal[
     "refused",
     "unseeded",
     "used",
-    "has code",
+    "overwritten",
+    "set",
 ]
+CODE = "code"
+"""The detail of a variable that has been "set", if it is a function."""
 
 
 class Sighting(NamedTuple):

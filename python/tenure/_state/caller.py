@@ -7,7 +7,7 @@ from collections.abc import Callable, Container, Iterable, Mapping
 from types import ModuleType
 from typing import Any, ParamSpec, TypeVar
 
-from tenure._inspection import declarations, digests, drivers_uses, history, modules
+from tenure._inspection import declarations, digests, drivers_changes, drivers_uses, history, modules
 from tenure._interpreter import expiry
 from tenure._native import Parts, Signs, checksum
 from tenure._script_globals import keys
@@ -26,6 +26,8 @@ _later_globals = set_ups.LaterGlobals()
 
 def current() -> Snapshot:
     """The state of the job's modules now. It is the same object for as long as nothing has changed."""
+    if drivers_changes.packages:
+        drivers_changes.report()
     if (taken := _taken) is not None and taken.is_current():
         return taken.snapshot
     return _take()
@@ -34,7 +36,7 @@ def current() -> Snapshot:
 def note_signs(signs: Signs, snapshot: Snapshot) -> None:
     """While those hold, `current` returns this snapshot."""
     with _lock:
-        if (taken := _taken) is None or taken.snapshot is not snapshot:
+        if (taken := _taken) is None or taken.snapshot is not snapshot or drivers_changes.packages:
             return signs.spend()
         if taken.signs is None or not taken.signs.hold():
             taken.renew_signs()

@@ -27,7 +27,7 @@ from typing import Any
 
 from tenure._code import questions
 from tenure._code.unsent import places
-from tenure._inspection import declarations, digests, history, modules, reach, refusal, sightings, uses
+from tenure._inspection import declarations, digests, history, modules, refusal
 from tenure._inspection.modules import Place
 from tenure._interpreter import bytecode
 from tenure._interpreter.main_module import script_globals
@@ -69,12 +69,6 @@ class Answers:
                 return None
             self._given[key] = pickle.dumps(value).hex()
         return self._given[key]
-
-    def note_code(self, module: str, path: str) -> None:
-        """Tells `tenure adopt` if a variable that differs has functions in it, and so is no setting."""
-        objects = reach.objects_in([modules.read((module, path))], (), uses.Data()).values()
-        if any(type(it) is FunctionType or type(it) is reach.Cached for it in objects):
-            sightings.record("has code", f"{module}.{path}")
 
     def is_only_advanced(self, module: str, path: str) -> bool:
         name = path.rpartition(".")[2]
@@ -138,9 +132,6 @@ uncompared_counters: dict[str, tuple[object, str]] = {}
 def adopt(callers: Mapping[str, digests.ModuleDigest], imported: Mapping[str, digests.ModuleDigest]) -> bool:
     """`imported` has the modules that this worker has just loaded. Returns whether it has changed any."""
     has_changed = False
-    if sightings.folder is not None and places.driver is not None:
-        for difference in digests.differences(callers, imported):
-            questions.ask(places.driver, "note_code", *modules.split(difference.name))
     for module in imported.keys() & callers.keys() if places.driver is not None else ():
         for path, own in imported[module].variables.items():
             expected = callers[module].variables.get(path, own)

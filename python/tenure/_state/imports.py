@@ -8,7 +8,7 @@ from types import ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 from tenure._code.unsent import libraries
-from tenure._inspection import drivers_uses, history, modules, refusal
+from tenure._inspection import drivers_changes, drivers_uses, history, modules, refusal
 from tenure._inspection.modules import Place
 from tenure._native import NativeFiles
 from tenure._state import surroundings, turns
@@ -38,6 +38,7 @@ def watch() -> None:
     _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec = _find, _load, _reload
     _bootstrap.module_from_spec = _create
     history.note_unseen(modules.job_modules())
+    drivers_changes.watch()
 
 
 class _Earlier(NamedTuple):
@@ -87,7 +88,10 @@ def _as_part_of_importlib(function: _F) -> _F:
 def _find(name: str, import_: object) -> Any:
     """It comes before the module's lock is taken, so other modules can be imported first."""
     if _thread.is_repeating or not (worker.is_due(name) or modules.is_held(sys.modules.get(name))):
-        return _find_and_load(name, import_)
+        if not drivers_changes.packages:
+            return _find_and_load(name, import_)
+        with drivers_changes.importing(name):
+            return _find_and_load(name, import_)
     with turns.taking(name) as turn:
         if turn is not None:
             _begin(turn)
