@@ -35,12 +35,20 @@ def dequeued(*items: tuple[int, int | None]) -> list:
 
 SHOT = event("shot", 6, of=21) + event("death", 6, of=21)
 FAILS = request("tally", 6, UNAVAILABLE, "may have run", number=1)
+FAILS_LATER = request("tally", 10, UNAVAILABLE, "may have run", number=1)
 WITHDRAWS = fault("cut", "n0", 5, 8) + request("tally", 6, UNAVAILABLE, "has not run", number=1)
 PARTED = event("parted", 5, "n1", 22, key=A, attempt=1, calls=1)
+NAMED = event("constructed", 4, "n0", 21, key=A, name="ledger")
+DRAINED = fault("term", "n0", 5, 8) + event("exit", 7, of="n0", code=0, fault="term")
 STUCK = fault("term", "n0", 10, 42) + event("exit", 41, of="n0", code=1, fault="term")
+LET_GO = event("constructed", 4, "n0", 21, key="d0-1.x/0", name="ledger") + event("done", 20, move="d0-1.x")
+QUEUE_DIES = request("queue", 5, "ActorDiedError")[:1] + event("reply", 35, id=5, outcome="ActorDiedError")
 
 TRUTHS = [
-    tally() + STUCK,
+    fault("deaf", "d0", 6, 16) + fault("mute", "d0", 16.5, 31) + QUEUE_DIES,
+    fault("kill", "n0", 6, 7) + QUEUE_DIES,
+    NAMED + STUCK,
+    tally() + DRAINED + answered(5, 0) + answered(8, 2, pid=22),
     tally() + answered(5, 0) + SHOT + FAILS + answered(8, 2, pid=22),
     tally() + answered(5, 0) + WITHDRAWS + answered(9, 2),
     tally() + counted("=21:5:boxed"),
@@ -48,7 +56,14 @@ TRUTHS = [
     dequeued((1, 0), (2, 0), (2, 1), (2, None)) + request("plan", 5, "=1", expected="=1"),
 ]
 FORGERIES = [
-    ("D8", tally() + SHOT + STUCK),
+    ("D8", NAMED + SHOT + STUCK),
+    ("D8", tally() + STUCK),
+    ("D8", LET_GO + STUCK),
+    ("D8", event("actor", 4, key=A, restarts=-1) + NAMED + STUCK),
+    ("A9", tally() + SHOT + event("tally", 7, "n0", 22, key=A) + answered(8, 0, pid=22) + FAILS_LATER),
+    ("A10", tally(retries=-1) + WITHDRAWS),
+    ("A14", fault("deaf", "d0", 6, 16) + fault("mute", "d0", 18, 32) + QUEUE_DIES),
+    ("A14", fault("pause", "n0", 6, 8) + QUEUE_DIES),
     ("A1", tally() + start(5, 1) + start(6, 0)),
     ("A2", tally() + start(5, 0) + start(7, 0, pid=22)),
     ("A3", tally() + start(5, 0, pid=22) + start(6, 1)),
@@ -66,6 +81,7 @@ FORGERIES = [
     ("A14", dequeued((1, 0), (1, None))),
     ("A14", dequeued((1, 0), (1, 0), (1, 1))),
     ("A14", request("queue", 5, "ActorDiedError")),
+    ("A15", tally() + DRAINED + FAILS),
     ("V1", request("plan", 5, "OwnerLostError", expected="=1")),
     ("V1", request("plan", 5, "=2", expected="=1")),
 ]

@@ -8,17 +8,20 @@ from types import SimpleNamespace as Event
 
 import command_judge
 from command_judge import CommandJudge
-from faults import NODES
+from faults import NODES, SILENCES
 from feature_judge import described, grouped, is_value, take_turns
-from judge import DRAIN_S, MEMBERS, move_of
+from judge import DRAIN_S, GONE, LOOKS_DEAD_S, MEMBERS, driver_of, move_of
 
-IDS = [*command_judge.IDS, "A9", "A10", "A11", "A12", "A13", "A14", "V1"]
+IDS = [*command_judge.IDS, "A9", "A10", "A11", "A12", "A13", "A14", "A15", "V1"]
 FAILED, WITHDRAWN = "fallback", "withdrawn"
+LOSES_TASKS_S = 24  # A driver that is silent for this long loses its running tasks and its actors.
 
 
 class CallJudge(CommandJudge):
     def __init__(self, events: list[Event]) -> None:
         super().__init__(events)
+        is_gentle = all(f.kind == "term" for f in self.faults) and not any(e.code for e in self.all["exit"])
+        self.has_only_drains = bool(self.faults) and is_gentle and not self.all["shot"]
         self.starts = grouped(self.all["tallied"], "caller", "number")
         for part in (self.tallies, self.fences, self.drivers_calls, self.tasks_calls, self.queues):
             part()
@@ -34,20 +37,25 @@ class CallJudge(CommandJudge):
         self.notes["provisional errors of calls were read again"] += len(self.all["provisional"])
 
     def was_idle(self, node: str, runs: list, start: float, end: float) -> bool:
-        """These tasks record no runs, but say when they keep a CPU. None does so for over 1.5 s at a time."""
-        spans = [Event(time=e.time, end=e.time + 1.5) for e in self.all["working"] if e.member == node]
+        """These tasks record no runs, but say when they keep a CPU, and for how long."""
+        spans = [Event(time=e.time, end=e.time + e.seconds) for e in self.all["working"] if e.member == node]
         return super().was_idle(node, sorted(runs + spans, key=lambda e: e.time), start, end)
 
     def could_not_drain(self, exit: Event) -> bool:
-        """A drain waits for an actor too. One must have lived there throughout, while its driver held it."""
+        """A drain waits for an actor with no restart. One must have been there throughout, and been held."""
         [began] = [f.time for f in self.faults if f.id == exit.fault]
-        lives = [e for type in ("tally", "relay", "constructed") for e in self.all[type]]
+        movable = {e.key for e in self.all["actor"] if e.restarts}
         ends = [
-            min(self.died.get(e.pid, inf), self.done.get(move_of(e.key), inf), exit.time)
-            for e in lives
-            if e.member == exit.of and e.time < began + 0.5
+            min(self.died.get(life.pid, inf), self.held_until(life), exit.time)
+            for life in self.all["constructed"]
+            if life.member == exit.of and life.time < began + 0.5 and life.key not in movable
         ]
         return super().could_not_drain(exit) or any(end >= began + DRAIN_S for end in ends)
+
+    def held_until(self, life: Event) -> float:
+        """When the last move ended that had created or called this actor."""
+        keys = {life.key, *(e.caller for e in self.all["called"] if e.pid == life.pid)}
+        return max(self.done.get(move_of(key), self.died.get(driver_of(key)[1], inf)) for key in keys)
 
     def tallies(self) -> None:
         retries = {e.key: e.retries for e in self.all["tally_made"]}
@@ -82,8 +90,11 @@ class CallJudge(CommandJudge):
         lives = [e for e in self.all["tally"] if e.key == actor]
         for number, outcome in outcomes:
             runs, what = self.starts.get((caller, number), []), f"call {number} of {caller} gave {outcome}"
+            if self.has_only_drains:
+                is_untouched = outcome.startswith("=") and len(runs) == 1
+                self.check("A15", is_untouched, time, f"{what} after {len(runs)} runs, with only drains")
             if outcome == WITHDRAWN:
-                self.check("A10", not runs, time, f"{what}, and ran")
+                self.check("A10", not runs and not is_lasting, time, f"{what}, and ran or had retries")
             elif outcome == FAILED:
                 has_ended = any(self.has_ended(life, time) for life in lives)
                 self.check("A9", has_ended and not is_lasting, time, f"{what} with no cause")
@@ -91,6 +102,8 @@ class CallJudge(CommandJudge):
                 process, _, content = outcome.rpartition(":")
                 is_true = process in [f"={run.pid}:{run.count}" for run in runs]
                 self.check("A4", is_true, time, f"{what}, which no run gave")
+                since = max((e.time for e in lives if process.startswith(f"={e.pid}:")), default=0)
+                lives = [e for e in lives if e.time >= since]  # Earlier ends explain no later failure.
                 self.check("A11", content == ("boxed" if number % 2 else "none"), time, what)
         processes = [outcome.partition(":")[0] for _, outcome in outcomes if outcome != WITHDRAWN]
         turns = [name for name, _ in groupby(processes) if name != FAILED]
@@ -118,9 +131,19 @@ class CallJudge(CommandJudge):
             for caller, rows in groupby(json.loads(r.outcome[1:]) if is_value(r) else [], itemgetter(0)):
                 self.answers(r.actor, caller, [(number, answer) for _, number, answer in rows], r.end)
 
+    def may_end_an_actor(self, driver: str, start: float, end: float) -> bool:
+        """A node went or looked dead, or the driver was silent for a lease, but for gaps of under 1 s."""
+        began = healed = -inf
+        for f in self.during([driver], start, end, SILENCES):
+            began, healed = began if f.time < healed + 1 else f.time, f.end
+            if min(healed, end) - began >= LOSES_TASKS_S:
+                return True
+        has_looked_dead = any(self.silent(node, start, end, LOOKS_DEAD_S) for node in NODES)
+        return has_looked_dead or bool(self.during(NODES, start, end, GONE))
+
     def queues(self) -> None:
         for r in self.requests["queue"]:
-            has_died = r.outcome == "ActorDiedError" and self.during(NODES, r.time - 5, r.end)
+            has_died = r.outcome == "ActorDiedError" and self.may_end_an_actor(r.member, r.time - 5, r.end)
             self.check("A14", is_value(r) or has_died, r.end, described(r))
         for e in self.all["dequeued"]:
             attempts = [attempt for attempt, _ in e.items]

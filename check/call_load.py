@@ -1,5 +1,6 @@
 """The drivers' work in `themes.CALL_THEMES`: actors that tasks call, queues, streams and handed handles."""
 
+import contextlib
 import json
 import time
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from load import Flaky, is_on
 from record import log
 
 import tenure
-from tenure.exceptions import ActorUnavailableError, TenureError
+from tenure.exceptions import ActorUnavailableError, NondeterministicTaskError, TenureError
 from tenure.util.queue import Queue
 
 LASTING = {"max_restarts": -1, "max_task_retries": -1}
@@ -39,10 +40,12 @@ def patiently(key: str, read: Callable[[], Any]) -> Any:
 class Calls(Features):
     hand_over: Any = {"hand_over": True}  # noqa: RUF012
 
+    restarts = -1
+
     def tally(self) -> tuple[str, Any, int]:
         key = self.reserve(4_000_000)
         retries = self.random.choice([0, 0, 1, -1])
-        options = {"max_restarts": -1, "max_task_retries": retries, "name": key}
+        options = {"max_restarts": self.restarts, "max_task_retries": retries, "name": key}
         log("tally_made", key=key, retries=retries)
         return key, tenure.remote(tasks.Tally).options(**options).remote(key), retries
 
@@ -80,7 +83,7 @@ class Calls(Features):
 
     def relaying(self) -> None:
         (actor, tally, _), key = self.tally(), self.reserve(2_000_000)
-        relay = tenure.remote(tasks.Relay).options(**LASTING).remote(key)
+        relay = tenure.remote(tasks.Relay).options(**LASTING).remote()
         for _ in range(8):
             self.counted(actor, key, relay.work.remote(key, tally))
             if is_on("stop"):
@@ -157,12 +160,27 @@ class Calls(Features):
         self.linger()
         self.expect("plan", key, digest(expected), lambda: digest(tenure.get(result)))
 
+    def handing_items(self) -> None:
+        """A generator that yields its own handles cannot be resumed, but those that it has yielded last."""
+        key, parts = self.reserve(1_000_000), []
+        stream = tenure.remote(tasks.plans).options(**self.hand_over, **STUBBORN).remote(key, 3000)
+        with contextlib.suppress(NondeterministicTaskError):
+            for handle in stream:
+                parts.append(tenure.get(handle))
+        self.linger()
+        expected = tasks.leaves(tasks.plan_here(key, 3000, 0)) * max(1, len(parts))
+        self.expect("plan", key, digest(expected), lambda: digest(tasks.leaves(parts)))
+
     def handing_noise(self) -> None:
         key, size = self.reserve(1_000_000), self.random.choice([60, 3000, 70_000])
         task = tenure.remote(tasks.draw).options(**self.hand_over, **STUBBORN)
         drawn, handles = tenure.get(task.remote(key, size))
         self.linger()
         self.expect("plan", key, digest([drawn] * 3), lambda: digest(tasks.leaves(handles)))
+
+
+class MovedCalls(Calls):
+    restarts = 1
 
 
 class SpotCalls(Calls):
@@ -178,8 +196,9 @@ ACTORS = {
 }
 ACTORS |= {"sharing_an_actor": 6, "chained nesting": 2}
 HANDING = {"handing": 1, "handing handing_to_a_task": 1, "handing_noise": 1, "handing handing_noise": 1}
-HANDING |= {"chained": 2}
+HANDING |= {"handing_items": 2, "chained": 2}
 WORK = {"actors": (Calls, ACTORS), "handing": (Calls, HANDING), "spot": (SpotCalls, HANDING)}
+WORK["moving"] = MovedCalls, ACTORS
 
 
 def main(address: str, seed: str, work: str) -> None:

@@ -55,9 +55,8 @@ class AsyncSource:
 class Relay:
     """An actor that calls another, so that its restart makes it a new attempt."""
 
-    def __init__(self, key: str) -> None:
+    def __init__(self) -> None:
         self.attempt, self.turns = time.monotonic(), 0
-        log("relay", key=key)
 
     def work(self, key: str, tally: Any) -> list:
         log("attempt", key=key)
@@ -74,7 +73,7 @@ def items(key: str, count: int, size: int) -> Iterator[bytes]:
 
 def work(seconds: float) -> None:
     """Keeps the task's CPU, and tells the judge that its node is not idle."""
-    log("working")
+    log("working", seconds=seconds)
     time.sleep(seconds)
 
 
@@ -178,6 +177,11 @@ def leaves_of_a_plan(key: str, size: int, depth: int) -> list[bytes]:
     parts = tenure.get(tenure.remote(plan_in_task).options(**STUBBORN).remote(key, size, depth, False))
     work(1.5)
     return leaves(parts)
+
+
+def plans(key: str, size: int) -> Iterator[dict]:
+    for _ in range(3):
+        yield plan_in_task(key, size, 0, False)
 
 
 def draw(key: str, size: int) -> tuple[bytes, list]:

@@ -338,6 +338,11 @@ def actors_drivers(s: Stage) -> None:
         s.fault("cut", s.random.sample([*s.hosts], 4), 12)
 
 
+def actors_drains(s: Stage) -> None:
+    """One node after another is given notice, under actors that have one restart."""
+    s.rage(["term"], NODES, [1, 3], 2, 2, 80)
+
+
 def handing_nodes(s: Stage) -> None:
     """The workers that have handed handles over are killed, and nodes fail in every way."""
     with shooting(s, ["planning"], 2):
@@ -360,14 +365,32 @@ def spot_waves(s: Stage) -> None:
         s.fault("power", s.random.sample(NODES, 3), 8, "empty")
 
 
-# With their lanes in more_load.py, feature_load.py or call_load.py.
+def floods_nodes(s: Stage) -> None:
+    """No fault at first. Then nodes only drain, and then they fail in every way."""
+    sleep(15)
+    s.rage(["term"], NODES, [1, 3], 3, 2, 20)
+    s.finish(5)
+    s.rage([*SILENCES, *DEATHS, *DEATHS, "link", "stall"], NODES, [0.5, 2, 5, 10], 3, 3, 60)
+
+
+def floods_drivers(s: Stage) -> None:
+    """Drivers fall silent for up to 24 s. Then nodes fail with no head."""
+    s.rage(["pause", *SILENCES], DRIVERS, [2, 5, 14, 24], 3, 2, 60)
+    s.finish(5)
+    s.begin(s.random.choice(["cut", "kill", "pause"]), ["head"], 25)
+    s.rage([*SILENCES, *DEATHS], NODES, [2, 5, 10], 4, 3, 25)
+
+
+# With their lanes in more_load.py, feature_load.py, call_load.py or flood_load.py.
 MORE_THEMES = {programs: "programs", stalled_programs: "programs", sizes: "sizes"}
 MORE_THEMES |= dict.fromkeys([disks, owners_disks, heads_disk], "spilling")
 FEATURE_THEMES = [feature_nodes, feature_leases, feature_drivers, feature_mix, commands]
 MORE_THEMES |= dict.fromkeys(FEATURE_THEMES, "features")
 CALL_THEMES = dict.fromkeys([actors_nodes, actors_headless, actors_drivers], "actors")
+CALL_THEMES[actors_drains] = "moving"
 CALL_THEMES |= {handing_nodes: "handing", handing_headless: "handing", spot_waves: "spot"}
-MORE_THEMES |= CALL_THEMES
+FLOOD_THEMES = dict.fromkeys([floods_nodes, floods_drivers], "floods")
+MORE_THEMES |= CALL_THEMES | FLOOD_THEMES
 STANDBY_THEMES = [takeovers, etcd_outages]
 PLAIN_THEMES = [nodes, head, stalls, absences, owners, sick, partitions, flapping, majority, singles, drains]
 THEMES = {theme.__name__: theme for theme in [*PLAIN_THEMES, everything, *MORE_THEMES, *STANDBY_THEMES]}
