@@ -78,7 +78,7 @@ The function does not compare start times. So a later child of the same pytest p
 ## Not tried
 
 **The check was not repeated on a later commit**, since the machine was needed for the full tests. So it says nothing of b6e7c994, with which a drain moves actors and a generator's items are handed over.
-[A patch](patches/check-of-moved-actors.patch) adds both, as the theme `actors_drains`, the rule A15 and one more move. It also withdraws the judge's excuse for a drain that waits for an actor with a restart left. It has never been run or formatted.
+Both were added later, as the theme `actors_drains`, the rule A15 and one more move. The judge's excuse for a drain that waits for an actor with a restart left was withdrawn then.
 
 The check has no threaded actors, no actors that lend resources, no standby heads under these loads, and no driver that is declared dead while tasks call its actors. Only one run had that for a driver's own calls.
 
