@@ -2,6 +2,7 @@
 
 import collections
 import decimal
+import gc
 import json
 import os
 import random
@@ -260,4 +261,34 @@ def test_a_change_by_the_finalizer_of_an_argument_ends_with_its_task(one_worker)
     [expected] = set(tenure.get([look.remote() for _ in range(WARM_UP)]))
     for _ in range(4):
         tenure.get(look.remote(Argument()))
+        assert tenure.get(look.remote()) == expected
+
+
+@pytest.mark.parametrize(
+    "holder",
+    ["closure", "default", pytest.param("cycle", marks=pytest.mark.xfail(strict=True, reason="worker-74"))],
+)
+def test_a_change_by_the_finalizer_of_what_an_argument_holds_ends_with_its_task(one_worker, holder):
+    class Lease:
+        is_loaded = False
+
+        def __del__(self):
+            if self.is_loaded:
+                change_table()
+
+    def getter_of(lease):
+        lease.itself = lease if holder == "cycle" else None
+        return (lambda: lease) if holder == "closure" else (lambda held=lease: held)
+
+    @tenure.remote
+    def look(get=None):
+        if get is not None:
+            get().is_loaded = True
+        elif holder == "cycle":
+            gc.collect()
+        return TABLE["rate"]
+
+    expected = tenure.get(look.remote())
+    for _ in range(4):
+        tenure.get(look.remote(getter_of(Lease())))
         assert tenure.get(look.remote()) == expected

@@ -174,6 +174,27 @@ def test_a_tasks_change_to_a_logger_ends_with_it(count_workers, case):
     assert count_workers(source) == 1
 
 
+BESIDE = {
+    "a memo": "if number not in TABLE:\n  TABLE[number] = -number\n found = TABLE[number]",
+    "a local flag": "if not DONE:\n  DONE.append(1)",
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("count_workers", ["module"], indirect=True)
+@pytest.mark.parametrize("case", BESIDE)
+@pytest.mark.parametrize(
+    "when", ["always", pytest.param("sometimes", marks=pytest.mark.xfail(strict=True, reason="known-25"))]
+)
+def test_a_handler_ends_with_its_task_beside_a_test_of_what_lasts(count_workers, case, when):
+    add = "logging.root.addHandler(logging.NullHandler())"
+    count_workers(
+        "import logging\nTABLE, DONE, __tenure_local__ = {}, [], ['DONE']\ndef work(number):\n"
+        f" {add if when == 'always' else f'number % 2 or {add}'}\n {BESIDE[case]}\n"
+        " return len(logging.root.handlers)"
+    )
+
+
 ADD = "logging.getLogger('risk').addHandler(logging.FileHandler(f'{FOLDER}/{os.getpid()}.log', MODE))"
 ONCE = {
     "a cached function": f"@functools.cache\ndef configure(): {ADD}",

@@ -29,6 +29,8 @@ class Guards:
                 for word in data_flow.words_in(code):
                     self._users.setdefault(word, []).append((code, function))
         self._answers: dict[object, bool] = {}
+        self.of_the_interpreter: dict[object, bool] = {}
+        """What the worker has found about these functions' changes to `sys`, which is slow to find."""
         self._lasting = {
             word
             for word in self._users.keys() & lasting

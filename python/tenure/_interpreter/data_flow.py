@@ -91,6 +91,25 @@ def words_tested_by(code: CodeType) -> frozenset[str]:
     return _inputs_of(code, tested).words
 
 
+@functools.lru_cache(maxsize=1024)
+def may_skip(code: CodeType, offset: int) -> bool:
+    """Whether a call may end without the step at this offset, by a branch or a caught exception."""
+    steps = steps_of(code)
+    target = max((at for at, it in enumerate(steps) if it.offset <= offset), default=0)
+    if any(it.action == "CHECK_EXC_MATCH" for it in steps):
+        return True
+    waiting, seen = [0], {target}
+    while waiting:
+        if (at := waiting.pop()) not in seen:
+            seen.add(at)
+            action, argument = steps[at][:2]
+            if action in ("raise", "return", "yield"):
+                return True
+            waiting += [argument[1]] if action == "branch" else []
+            waiting += [] if action == "branch" and argument[0] == "always" else [at + 1]
+    return False
+
+
 def _writes_in(steps: list[Step]) -> Iterator[Step]:
     """The assignments to names and items, and the statements that call a method such as `append`."""
     for step, following in itertools.pairwise(steps):

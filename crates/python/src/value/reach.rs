@@ -1,9 +1,10 @@
 //! The walk over all that a value leads to. See `tenure._inspection.reach`.
 
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{
-    PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PyString, PyType,
+    PyBool, PyBytes, PyCode, PyComplex, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PyString, PyType,
 };
 use rustc_hash::FxHashMap;
 
@@ -72,15 +73,25 @@ pub fn is_smaller_than(value: &Bound<'_, PyAny>, count: usize) -> bool {
 }
 
 /// Whether dropping these values may run a finalizer, or the callback of a weak reference. It may wrongly say yes.
-/// It enters no class, function or module, which the task's function or the worker usually keeps.
+/// It enters no class, module or function's globals, which the task's function or the worker usually keeps.
 pub fn may_run_code_when_dropped(py: Python<'_>, values: &[Bound<'_, PyAny>]) -> PyResult<bool> {
     const MOST_OBJECTS: usize = 1000;
     static FUNCTION: PyOnceLock<Py<PyType>> = PyOnceLock::new();
     static WEAK_COUNT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let (mut waiting, mut met) = (values.to_vec(), 0);
     while let Some(object) = waiting.pop() {
-        let is_kept = object.is_instance_of::<PyType>() || object.is_instance_of::<PyModule>();
-        if is_kept || object.get_type().is(FUNCTION.import(py, "types", "FunctionType")?) {
+        if object.is_instance_of::<PyType>() || object.is_instance_of::<PyModule>() {
+            continue;
+        }
+        if object.get_type().is(FUNCTION.import(py, "types", "FunctionType")?) {
+            let kept =
+                [object.getattr(intern!(py, "__globals__"))?, object.getattr(intern!(py, "__builtins__"))?];
+            each_part(&object, |part| {
+                if !is_atom(part) && !part.is_instance_of::<PyCode>() && !kept.iter().any(|it| it.is(part)) {
+                    met += 1;
+                    waiting.push(part.clone());
+                }
+            });
             continue;
         }
         let weak_count = WEAK_COUNT.import(py, "weakref", "getweakrefcount")?.call1((&object,))?;

@@ -43,8 +43,8 @@ def watch(lasting_names: Callable[[], Iterable[str] | None]) -> None:
     def note(logger: logging.Logger, attribute: str, old: object, new: object, is_item: bool) -> None:
         if old is not new and (callers := _job_callers(sys._getframe(2))):
             lasting = lasting_names()
-            if lasting is not None and not any(_may_run_once(it, {*lasting}) for it in callers):
-                changes.append(Change(logger, attribute, old, new, is_item, callers))
+            if lasting is not None and not _may_be_skipped_later(callers, {*lasting}):
+                changes.append(Change(logger, attribute, old, new, is_item, [it.f_code for it in callers]))
 
     def set_attribute(logger: logging.Logger, name: str, value: object) -> None:
         old = vars(logger).get(name, ABSENT)
@@ -80,17 +80,27 @@ def _is_of_the_job(frame: FrameType) -> bool:
     return (_module_of(frame) == "__main__" and not is_the_workers) or modules.is_job(_module_of(frame))
 
 
-def _job_callers(top: FrameType) -> list[CodeType]:
+def _job_callers(top: FrameType) -> list[FrameType]:
     """The job's code on the stack. It is empty if a library has made the change."""
     frames = [it for it, _ in traceback.walk_stack(top) if _module_of(it).partition(".")[0] != "logging"]
     of_the_job = [it for it in frames if _is_of_the_job(it)]
-    return [it.f_code for it in of_the_job] if of_the_job[:1] == frames[:1] else []
+    return of_the_job if of_the_job[:1] == frames[:1] else []
 
 
-def _may_run_once(code: CodeType, lasting: set[str]) -> bool:
-    if not code.co_flags & CO_OPTIMIZED or shapes_in(code):
+def _may_be_skipped_later(frames: list[FrameType], lasting: set[str]) -> bool:
+    """The innermost frame comes first. A test of what lasts matters only if a branch may skip the change."""
+    has_branch = False
+    for frame in frames:
+        has_branch = has_branch or data_flow.may_skip(frame.f_code, frame.f_lasti)
+        if may_run_once(frame.f_code, lasting, has_branch):
+            return True
+    return False
+
+
+def may_run_once(code: CodeType, lasting: set[str], has_branch: bool = True) -> bool:
+    if not code.co_flags & CO_OPTIMIZED or code.co_name in lasting:
         return True
-    return code.co_name in lasting or not lasting.isdisjoint(data_flow.words_tested_by(code))
+    return has_branch and (bool(shapes_in(code)) or not lasting.isdisjoint(data_flow.words_tested_by(code)))
 
 
 def keep_those_made_in(name: str) -> None:
@@ -115,6 +125,11 @@ def undo() -> bool:
     for handler in (it for it in removed if isinstance(it, logging.Handler)):
         with contextlib.suppress(OSError, ValueError):  # Its stream has been closed.
             handler.flush()
-    streams = (getattr(it, "stream", None) for it in removed)
-    begun = (it for it in streams if str(getattr(it, "mode", "")).startswith("w"))
-    return not any(str(os.getpid()) in str(getattr(it, "name", "")) for it in begun)
+    return not any(is_begun_by_this_process(getattr(it, "stream", None)) for it in removed)
+
+
+def is_begun_by_this_process(file: object) -> bool:
+    """Whether its name has this process's id, and opening it again would empty it."""
+    return str(getattr(file, "mode", "")).startswith("w") and str(os.getpid()) in str(
+        getattr(file, "name", "")
+    )

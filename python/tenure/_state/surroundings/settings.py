@@ -12,7 +12,16 @@ from tenure._inspection import declarations, digests
 from tenure._inspection.digests.ledger import SETTING, Trace
 from tenure._native import Parts, Signs
 from tenure._state import subclasses
-from tenure._state.surroundings import inherited, logs, moment, options, quantlib, registrations, variables
+from tenure._state.surroundings import (
+    inherited,
+    interpreter_settings,
+    logs,
+    moment,
+    options,
+    quantlib,
+    registrations,
+    variables,
+)
 
 _THREAD_COUNTS = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS"
 
@@ -46,6 +55,7 @@ class Settings:
         """It follows a check that has found no change. They leave out the umask, which is slow to read."""
         signs.include(self._signs if self._signs is not None and self._signs.hold() else self._renew_signs())
         signs.add_length(logs.changes, 0)
+        interpreter_settings.note_signs(signs)
 
     def _renew_signs(self) -> Signs:
         moment.note_signs(signs := Signs(), with_directory=False)
