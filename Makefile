@@ -47,7 +47,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 .PHONY: help build-tools tools build install wheel demo test quick quick-install quick-core quick-python durations \
 	lint lint-rust lint-python rustfmt clippy clippy-fuzz rust-components planted ruff ruff-format ruff-check mypy stubtest \
 	test-rust test-sim test-python test-own-process test-alone test-versions test-acceptance test-scenarios test-chaos-once \
-	test-failed test-whole test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-solvers test-promises test-sim-long model-check \
+	test-failed test-whole test-marks test-lengthy test-saturation test-soak test-slurm test-pods test-chaos test-audit test-solvers test-promises test-sim-long model-check \
 	fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -130,6 +130,9 @@ test-soak: install tools ## Long: SOAK_SECONDS of jobs and faults, after which n
 
 test-slurm: install ## Long: deploy/tenure.sbatch on a real Slurm, in namespaces of its own (needs root and slurm-wlm)
 	PATH=$(abspath $(BIN)):$$PATH tests/slurm.sh
+
+test-pods: install tools ## Long: the image and the chart on real pods, under QEMU (needs root, KERNEL, and what tests/pods/run.py lists)
+	PYTHONPATH=tests:acceptance $(BIN)/python tests/pods/run.py $(VENV)/wheel/*.whl $(KERNEL)
 
 test-chaos: install tools ## Long: 20 chaos runs of 120 s, from CHAOS_SEED on (needs root)
 	@for seed in $$(seq $(CHAOS_SEED) $$(( $(CHAOS_SEED) + 19 ))); do \
