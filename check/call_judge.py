@@ -8,7 +8,7 @@ from types import SimpleNamespace as Event
 
 import command_judge
 from command_judge import CommandJudge
-from faults import NODES, SILENCES
+from faults import NODES
 from feature_judge import described, grouped, is_value, take_turns
 from judge import DRAIN_S, GONE, LOOKS_DEAD_S, MEMBERS, driver_of, move_of
 
@@ -132,14 +132,9 @@ class CallJudge(CommandJudge):
                 self.answers(r.actor, caller, [(number, answer) for _, number, answer in rows], r.end)
 
     def may_end_an_actor(self, driver: str, start: float, end: float) -> bool:
-        """A node went or looked dead, or the driver was silent for a lease, but for gaps of under 1 s."""
-        began = healed = -inf
-        for f in self.during([driver], start, end, SILENCES):
-            began, healed = began if f.time < healed + 1 else f.time, f.end
-            if min(healed, end) - began >= LOSES_TASKS_S:
-                return True
         has_looked_dead = any(self.silent(node, start, end, LOOKS_DEAD_S) for node in NODES)
-        return has_looked_dead or bool(self.during(NODES, start, end, GONE))
+        has_gone = bool(self.during(NODES, start, end, GONE))
+        return has_looked_dead or has_gone or self.silent(driver, start, end, LOSES_TASKS_S)
 
     def queues(self) -> None:
         for r in self.requests["queue"]:

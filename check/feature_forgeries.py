@@ -69,7 +69,11 @@ def urgent(wait: float) -> list:
 
 REFUSED, KILL = "NondeterministicTaskError", fault("kill", "n1", 5.5, 7)
 DIES_EARLY, DIES_LATE = event("death", 8, of=23), event("death", 20, of=23)
+CALLS_AGAIN = event("calls_again", 29, pid=24, run="r", step=0)
+DRAWS_AGAIN = event("stepped", 29.5, run="r", step=0, value="b")
+
 TRUTHS = [
+    step(0, 5, "a", 23) + DIES_LATE + CALLS_AGAIN + step(0, 30, "a", 24, is_loaded=True),
     exact("batch", "=right"),
     asked("random stream", REFUSED, count=4) + KILL,
     kept("=first"),
@@ -122,6 +126,11 @@ FORGERIES = [
     ("R2", step(0, 5, "a", 23) + DIES_EARLY + step(0, 30, "b", 24, is_loaded=True)),
     ("R3", step(0, 5, "a", 23) + DIES_LATE + step(0, 30, "b", 24)),
     ("R3", step(0, 5, "a", 23, is_loaded=True) + DIES_EARLY + step(0, 30, "b", 24)),
+    ("R3", step(0, 5, "a", 23) + DIES_LATE + step(0, 30, "a", 24)),
+    (
+        "R3",
+        step(0, 5, "a", 23) + DIES_LATE + CALLS_AGAIN + DRAWS_AGAIN + step(0, 30, "a", 24, is_loaded=True),
+    ),
     ("J1", command("wait", 1) + event("finished", 65)),
     ("J1", command("wait")),
     ("H1", history()),

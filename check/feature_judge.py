@@ -183,7 +183,12 @@ class FeatureJudge(Judge):
 
     def checkpoints(self) -> None:
         computed = {(e.pid, e.step) for e in self.all["computes"]}
-        drawn = {(e.run, e.step, e.value) for e in self.all["stepped"]}
+        # A function that writes is called in every launch. It has computed if its task then ran.
+        draws = grouped(self.all["stepped"], "run", "step")
+        called = {(e.pid, e.step): e.time for e in self.all["calls_again"]}
+        for e in (e for e in self.all["checkpoint"] if (e.pid, e.step) in called):
+            if any(called[e.pid, e.step] < draw.time < e.time for draw in draws[e.run, e.step]):
+                computed.add((e.pid, e.step))
         for reads in grouped(self.all["checkpoint"], "pid").values():
             for a, b in (pair for pair in pairwise(reads) if pair[1].step):
                 self.check("R1", b.before == a.value, b.time, f"{b.run} mixed two versions of step {a.step}")
@@ -194,7 +199,7 @@ class FeatureJudge(Judge):
             for e in (e for e in reads if (e.pid, step) not in computed):
                 self.check(
                     "R2",
-                    (run, step, e.value) in drawn,
+                    any(draw.value == e.value for draw in draws[run, step]),
                     e.time,
                     f"{run} loaded a step {step} that no task made",
                 )

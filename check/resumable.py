@@ -4,10 +4,12 @@ Each value names its input, so a launch that mixes two versions of a name shows 
 """
 
 import itertools
+import logging
+import os
 import secrets
 import time
 
-from record import log, scratch
+from record import line, log, scratch
 
 import tenure
 
@@ -25,7 +27,14 @@ def spread(index: int, *, source: tuple[str, str]) -> str:
 
 
 def submit_step(run: str, step: int, before: object) -> tenure.ObjectRef:
-    log("computes", run=run, step=step)
+    """It changes nothing, so a later launch must skip it."""
+    logging.getLogger("record").warning(line("computes", run=run, step=step))
+    return tenure.remote(draw).remote(run, step, before)
+
+
+def submit_step_and_write(run: str, step: int, before: object) -> tenure.ObjectRef:
+    """It writes a file, so every launch calls it. Its task must not run again if it was saved."""
+    log("calls_again", run=run, step=step)
     return tenure.remote(draw).remote(run, step, before)
 
 
@@ -34,10 +43,12 @@ def submit_batch(source: tenure.ObjectRef) -> object:
 
 
 def follow(run: str) -> None:
+    logging.getLogger("record").handlers = [logging.FileHandler(os.environ["CHECK_RECORD"])]
     latest = ("start", "")
     for step in itertools.count():
         began = time.monotonic()
-        latest = tenure.checkpoint(f"step/{step}", submit_step, run, step, latest)
+        submit = submit_step_and_write if step % 5 == 4 else submit_step
+        latest = tenure.checkpoint(f"step/{step}", submit, run, step, latest)
         value, before = tenure.get(latest)
         log("checkpoint", run=run, step=step, value=value, before=before, began=began)
         if step % 8 == 0:
