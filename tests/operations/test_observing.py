@@ -164,16 +164,45 @@ def test_the_timeline_has_each_run_on_its_workers_track(cluster, trace, tmp_path
 
     tenure.timeline(tmp_path / "timeline.json")
     events = json.loads((tmp_path / "timeline.json").read_text())
-    runs = sorted((event for event in events if event["ph"] == "X"), key=lambda run: (run["tid"], run["ts"]))
+    runs = sorted((it for it in events if it.get("cat") == "task"), key=lambda run: (run["tid"], run["ts"]))
     ends = {run["args"]["task"]: run["args"]["end"] for run in runs}
     assert [ends[ref.hex()] for ref in [*refs, running]] == ["returned"] * 20 + ["still_running"]
     assert [run["args"]["end"] for run in runs if run["name"] == "fail"] == ["raised"]
     for earlier, later in itertools.pairwise(runs):
         assert earlier["tid"] != later["tid"] or earlier["ts"] + earlier["dur"] <= later["ts"]
-    assert {run["tid"] for run in runs} == {
-        event["tid"] for event in events if event["name"] == "thread_name"
-    }
+    named = {event["tid"] for event in events if event["name"] == "thread_name"}
+    assert {event["tid"] for event in events if event["ph"] == "X"} == named
     assert len(json.loads(say(cluster, "timeline"))["traceEvents"]) == len(tenure.timeline()) == len(events)
+
+
+def test_the_timeline_has_starts_imports_and_downloads(cluster, script, tmp_path):
+    maker, reader = cluster.add_nodes(2)
+    (tmp_path / "slow_rates.py").write_text("import time; time.sleep(0.3)")
+    source = f"""
+        import json, time, tenure
+        tenure.init(runtime_env={{"worker_process_setup_hook": lambda: time.sleep(0.3)}})
+
+        @tenure.remote(**{reader.pin})
+        def read(*values):
+            import slow_rates
+
+        made = [tenure.remote(**{maker.pin})(lambda: bytes(8 << 20)).remote() for _ in range(4)]
+        tenure.wait(made, num_returns=4, fetch_local=False)
+        tenure.get(read.remote(*made))
+        print(json.dumps([[it.hex() for it in made], tenure.timeline()]))
+        """
+    made, events = json.loads(script(source, TENURE_ADDRESS=cluster.address).succeed())
+    [run] = [it for it in events if it["name"] == "read"]
+    spans = [it | {"end": it["ts"] + it["dur"]} for it in events if it["ph"] == "X"]
+    on_its_track = {it["name"]: it for it in spans if it["tid"] == run["tid"]}
+    start, imported, run = (on_its_track[it] for it in ("start worker", "import slow_rates", "read"))
+    assert start["end"] <= run["ts"] <= imported["ts"] < imported["end"] <= run["end"]
+    assert start["dur"] > 0 and imported["cat"] == "import"
+    downloads = [it for it in spans if it["cat"] == "download" and it["pid"] == run["pid"]]
+    assert {it["args"]["result"] for it in downloads} >= {*made}
+    assert all(it["end"] <= run["ts"] for it in downloads if it["args"]["bytes"] >= 8 * MIB)
+    for one, other in itertools.combinations(downloads, 2):
+        assert one["tid"] != other["tid"] or one["end"] <= other["ts"] or other["end"] <= one["ts"]
 
 
 def memory_mib(node, field: str) -> int:
@@ -232,8 +261,9 @@ def test_a_timeline_keeps_the_newest_runs_and_costs_the_head_no_more_for_more_no
     before_mib = memory_mib(cluster.head, "VmHWM")
     timeline = json.loads(fetch(tenure.dashboard_url() + "api/timeline")[1])
     assert memory_mib(cluster.head, "VmHWM") - before_mib < 120
-    runs = {event["args"]["task"] for event in timeline["traceEvents"] if event["ph"] == "X"}
-    assert timeline["is_partial"] and len(runs) == 1 << 17
+    spans = [event for event in timeline["traceEvents"] if event["ph"] == "X"]
+    runs = {span["args"]["task"] for span in spans if span["cat"] == "task"}
+    assert timeline["is_partial"] and len(runs) + sum(span["cat"] != "task" for span in spans) == 1 << 17
     assert last[-1].hex() in runs
 
 

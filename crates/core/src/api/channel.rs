@@ -101,8 +101,12 @@ pub enum Request {
     FinishRepeats(RequestId),
     /// The worker has loaded the function of a task that has a time limit, and is about to call it.
     Began,
-    /// The running task has begun, or has finished, importing a module and all that it imports.
-    Importing(bool),
+    /// The worker has set itself up, and turns to its first order. Only the timeline uses this.
+    Ready,
+    /// The running task has begun to import a module and all that it imports.
+    Importing,
+    /// That import has ended. This is the module's name.
+    Imported(String),
     /// Ends the group on that node. Answered by an empty `Waited`, once its workers there have exited or the node is dead.
     AwaitGroup {
         request: RequestId,

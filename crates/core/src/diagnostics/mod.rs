@@ -6,6 +6,7 @@
 mod failures;
 mod history;
 mod nans;
+mod overheads;
 mod sites;
 mod slowest;
 mod spans;
@@ -17,6 +18,7 @@ use std::time::Duration;
 pub(crate) use failures::Failures;
 pub(crate) use history::History;
 pub(crate) use nans::{Nans, seems_to_have_nan};
+pub(crate) use overheads::Overheads;
 pub(crate) use sites::{Retired, Sites};
 pub(crate) use slowest::Slowest;
 pub(crate) use spans::{Spans, Stint};
@@ -27,6 +29,7 @@ use crate::{Attempt, Moment, Template, Time};
 pub(crate) struct Diagnostics {
     pub history: History,
     pub spans: Spans,
+    pub overheads: Overheads,
     pub retired: Retired,
     pub slowest: Slowest,
     pub failures: Failures,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use super::{Calendar, Ring};
 use crate::{
-    Attempt, Effort, JobId, Label, Map, OTHER_TASKS, ProcessId, Span, SpanEnd, TaskId, Template, TemplateId,
-    Time,
+    Attempt, Effort, JobId, Label, Map, OTHER_TASKS, ProcessId, Span, SpanEnd, SpanKind, TaskId, Template,
+    TemplateId, Time,
 };
 
 const SPANS: usize = 1 << 15;
@@ -59,15 +59,8 @@ impl Stint {
 
     pub fn dated(&self, label: Arc<Label>, calendar: Calendar) -> Span {
         let Self { task, is_rebuild, process, began, end, .. } = *self;
-        Span {
-            task,
-            label,
-            process,
-            began: calendar.date_of(began),
-            took_us: self.took_us(),
-            is_rebuild,
-            end,
-        }
+        let kind = SpanKind::Run { task, process, is_rebuild, end };
+        Span { label, began: calendar.date_of(began), took_us: self.took_us(), kind }
     }
 
     pub(super) fn took_us(&self) -> u64 {

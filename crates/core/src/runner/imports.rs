@@ -6,10 +6,13 @@
 use std::time::Duration;
 
 use super::Runner;
+use crate::context::Context;
 use crate::{ProcessId, Time};
 
 /// Beyond this, the task is probably doing its work inside an import, and the time counts as its own.
 const LONGEST_IMPORT: Duration = Duration::from_secs(30);
+/// A library may look for a missing module in every task, which would fill the timeline.
+const SHORTEST_SHOWN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ImportClock {
@@ -32,5 +35,15 @@ impl Runner {
         let Some(worker) = self.pool.get_mut(process).filter(|it| it.running().is_some()) else { return };
         worker.imports.set_running(is_importing, now);
         self.slots.queue.note_start_cost(worker.job.id, worker.imports.elapsed(now));
+    }
+
+    pub fn on_imported(&mut self, process: ProcessId, module: String, cx: &mut Context) {
+        if let Some(worker) = self.pool.get(process)
+            && let Some(began) = worker.imports.running_since
+            && cx.now - began >= SHORTEST_SHOWN
+        {
+            cx.diagnostics.overheads.note_import(worker.job.id, process, module, began, cx.now);
+        }
+        self.on_importing(process, false, cx.now);
     }
 }

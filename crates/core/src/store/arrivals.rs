@@ -25,7 +25,7 @@ use crate::signal::{Signal, Taker, Unavailable};
 use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::{
     CopyId, Crawl, DiskError, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
-    Set, Sizes, Time, TransferId, UNREPORTED_BYTES, Upstream,
+    Set, Sizes, SpanKind, Time, TransferId, UNREPORTED_BYTES, Upstream,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
@@ -388,6 +388,8 @@ impl Arrivals {
         let into = arrival.into.expect("a download has room");
         (arrival.transfer, arrival.divertible) = (None, None);
         let (hops, size, rest) = (arrival.hops, arrival.size, arrival.size - arrival.filled);
+        let span = SpanKind::Download { result: copy.result, from, size, is_whole: result.is_ok() };
+        cx.diagnostics.overheads.note(arrival.job, span, began, cx.now);
         arrival.on_source_left(from, is_stalled);
         match result {
             _ if hops > 0 => {}

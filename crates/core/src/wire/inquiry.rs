@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, Dossier, GPU, JobId, Moment, Newest, OwnerId, Printed, ProcessId, Resources, ResultId, Seq,
-    Site, TaskId, TaskList, TaskQuery, TaskRow, UNIT, Window,
+    Checksum, Dossier, GPU, JobId, Moment, Newest, NodeId, OwnerId, Printed, ProcessId, Resources, ResultId,
+    Seq, Site, TaskId, TaskList, TaskQuery, TaskRow, UNIT, Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,16 +222,41 @@ pub struct Effort {
     pub gpu_us: u64,
 }
 
-/// One attempt's time on a worker, as the worker's node saw it.
+/// A stretch of a node's timeline, as that node saw it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
-    pub task: TaskId,
+    /// Its name is the task's or the imported module's, or else empty.
     pub label: Arc<Label>,
-    pub process: ProcessId,
     pub began: Moment,
     pub took_us: u64,
-    pub is_rebuild: bool,
-    pub end: SpanEnd,
+    pub kind: SpanKind,
+}
+
+impl Span {
+    pub fn ended(&self) -> Moment {
+        Moment(self.began.0.saturating_add(self.took_us))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SpanKind {
+    /// One attempt's time on a worker.
+    Run {
+        task: TaskId,
+        process: ProcessId,
+        is_rebuild: bool,
+        end: SpanEnd,
+    },
+    /// From the decision to fork a worker until it can take a task.
+    Start(ProcessId),
+    Import(ProcessId),
+    /// One try at one source. `size` is that of the whole copy.
+    Download {
+        result: ResultId,
+        from: NodeId,
+        size: u64,
+        is_whole: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

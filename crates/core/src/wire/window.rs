@@ -47,7 +47,7 @@ impl Window {
 impl Dated for Span {
     /// When it ended, so that an attempt that is still running is among the newest.
     fn date(&self) -> Moment {
-        Moment(self.began.0.saturating_add(self.took_us))
+        self.ended()
     }
 
     fn bytes(&self) -> u64 {

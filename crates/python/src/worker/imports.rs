@@ -14,6 +14,7 @@ use tenure_core::Request;
 use crate::channel::Channel;
 
 const WRAPPED: &str = "_find_and_load";
+const LONGEST_NAME: usize = 240;
 
 /// Does nothing on a Python that has no such function, where imports then count as tasks' own time.
 pub fn report(py: Python<'_>, channel: Arc<Channel>) -> PyResult<()> {
@@ -49,16 +50,17 @@ impl ImportReporter {
         if thread::current().id() != self.thread || self.is_importing.load(Ordering::Relaxed) || !is_new() {
             return self.original.call(py, args, kwargs);
         }
-        self.set_importing(true);
+        self.tell(true, Request::Importing);
         let module = self.original.call(py, args, kwargs);
-        self.set_importing(false);
+        let name = args.get_item(0).map(|name| name.to_string().chars().take(LONGEST_NAME).collect());
+        self.tell(false, Request::Imported(name.unwrap_or_default()));
         module
     }
 }
 
 impl ImportReporter {
-    fn set_importing(&self, is_importing: bool) {
+    fn tell(&self, is_importing: bool, request: Request) {
         self.is_importing.store(is_importing, Ordering::Relaxed);
-        self.channel.post(Request::Importing(is_importing));
+        self.channel.post(request);
     }
 }
