@@ -59,6 +59,35 @@ with Pool(2) as pool:
     GATE.touch()
     print(list(unordered), list(itertools.islice(pool.imap(abs, itertools.count()), 3)))
 """,
+    "an iterator's calls have the state of its start": """
+import decimal, fractions
+decimal.getcontext().prec, BASE = 50, 10
+def third(_): return decimal.Decimal(1) / 3, os.environ.get("DESK")
+def after_the_changes(item):
+    changed.wait()
+    yield from [item] * 3
+with Pool(2) as pool:
+    changed = threading.Event()
+    thirds = [pool.imap(third, after_the_changes(it)) for it in (1, fractions.Fraction(1))]
+    changed.set()
+    print([*map(list, thirds)])
+    changed.clear()
+    values = [pool.imap(third, after_the_changes(fractions.Fraction(1))), pool.imap(shifted, after_the_changes(1))]
+    BASE, os.environ["DESK"] = 20, "rates"
+    if os.environ["POOL"] != "standard":  # That reads one iterator at a time.
+        pool.map(shifted, range(8))
+    changed.set()
+    print([*map(list, values)])
+""",
+    "an iterator's objects outlast a change of its function's global": """
+import fractions
+BASE, changed = 10, threading.Event()
+with Pool(2) as pool:
+    values = pool.imap(shifted, (fractions.Fraction(it) for it in range(3) if changed.wait()))
+    BASE = 20
+    changed.set()
+    print(list(values))
+""",
     "join waits for what nobody has read": """
 pool = Pool(2)
 pool.imap(os.mkdir, (f"{GATE}{it}" for it in range(20)))
@@ -80,6 +109,10 @@ for processes in 1, 2:
         print(len(set(pool.map(pid, range(4), 1))))
 """,
 }
+
+_OUTLASTS = "test_a_program_prints_the_same[an iterator's objects outlast a change of its function's global]"
+OPEN_CASES = {_OUTLASTS: "ray-81"}
+EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called"}
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

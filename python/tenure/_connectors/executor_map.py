@@ -8,6 +8,7 @@ task starts, and a task that overruns leaves its other calls to later ones. So s
 import functools
 import itertools
 import operator
+import pickle
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,6 +23,7 @@ from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Calls, as_raised
 from tenure._functions import loaded
 from tenure._inspection import reach
+from tenure._native import pickle_built_in
 from tenure._values.writable import loader
 from tenure.exceptions import GetTimeoutError
 
@@ -182,6 +184,55 @@ class _Calls(CallFuture[list[Any]]):
             self._owner.pace.note(len(values), seconds)
         self._owner.requeue(0, self._block, self._first, self._span[len(values) :])
         super().set_result(values)
+
+
+class Chunks:
+    """One function for chunks of items that come later. Each call has the state that the caller has now."""
+
+    def __init__(self, executor: "Executor", function: Callable[[Any], object]) -> None:
+        self._executor, self._function = executor, function
+        self._name = executor._name_of(function)
+        self._site = executor._client.site(self._name)
+        self._first = executor._pack(functools.partial(_call_on_pickled, function), function)
+        self._first.hold(is_next=True)
+
+    def submit(self, items: list[Any]) -> CallFuture[list[Any]]:
+        future = CallFuture[list[Any]]()
+        futures.interruptible(future)
+        try:
+            self._executor._check_session()
+            call = self._pack(items)
+        except Exception as error:
+            future.set_exception(error)
+        else:
+            self._executor._enqueue((future, call, self._name, self._site))
+        return future
+
+    def _pack(self, items: list[Any]) -> Any:
+        """Other values than built-in ones may share objects with the function, so they go in one pickle."""
+        if (pickled := pickle_built_in(items)) is not None:
+            return _WithArgument(self._first, pickled)
+        call = self._executor._pool.pack_like(self._first, functools.partial(_call_on, self._function, items))
+        self._executor._hold(call)
+        return call
+
+
+class _WithArgument:
+    """To the executor it is a packed call."""
+
+    def __init__(self, call: Call, argument: bytes) -> None:
+        self._call, self._argument, self.workers = call, argument, call.workers
+
+    def submit(self, *args: Any, **options: Any) -> Any:
+        return self._call.submit(*args, self._argument, **options)
+
+
+def _call_on(function: Callable[[Any], object], items: list[Any]) -> list[object]:
+    return [function(it) for it in items]
+
+
+def _call_on_pickled(function: Callable[[Any], object], items: bytes) -> list[object]:
+    return _call_on(function, pickle.loads(items))
 
 
 def _has_own_state(function: Any) -> bool:

@@ -12,6 +12,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from tenure._api import session
 from tenure._connectors.executor import Executor
+from tenure._connectors.executor_map import Chunks
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "TimeoutError"]
 
@@ -247,7 +248,7 @@ class Pool:
         self._check_open()
         if chunksize < 1:
             raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
-        results, submit = IMapIterator[T](), lambda chunk: self._executor.submit(_call_each, func, chunk)
+        results, submit = IMapIterator[T](), Chunks(self._executor, func).submit
         feeder = _Feeder(results, is_ordered, window=2 * self._executor._max_workers)
         self._in_background(feeder.feed, submit, iter(iterable), chunksize)
         return results
@@ -267,7 +268,3 @@ def _collect(values: Iterator[T], future: Future[list[T]]) -> None:
 
 def _spread(func: Callable[..., T], args: Iterable[Any]) -> T:
     return func(*args)
-
-
-def _call_each(func: Callable[[Any], Any], items: list[Any]) -> list[Any]:
-    return [func(it) for it in items]
