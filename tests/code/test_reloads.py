@@ -182,6 +182,55 @@ def test_tasks_follow_autoreload(run, case):
     run(NOTEBOOK, source)
 
 
+def test_an_old_function_that_only_the_notebook_has_does_not_block_a_reload(run):
+    source = """
+        cell("%autoreload 0\\nimport importlib; from desk import rates; from desk.rates import rate")
+        assert cell("run(rate)") == 1
+        edit("desk/rates.py", "return 1\\n", "return 2\\n")
+        assert cell("importlib.reload(rates); run(lambda: (rate(), rates.rate()))") == (1, 2)
+        """
+    run(NOTEBOOK, source)
+
+
+@pytest.mark.parametrize("old", ["10 *", "size: int = 1", "    def value"])
+def test_an_actors_class_follows_autoreload(run, old):
+    new, value = {
+        "10 *": ("20 *", 20),
+        "size: int = 1": ("size: int = 3", 30),
+        "    def value": ("    def more(self): pass\\n    def value", 10),
+    }[old]
+    source = f"""
+        edit("desk/rates.py", "@dataclasses.dataclass", "import tenure\\n@tenure.remote")
+        cell("from desk import rates")
+        assert cell("tenure.get(rates.Curve.remote().value.remote())") == 10
+        edit("desk/rates.py", "{old}", "{new}")
+        assert cell("tenure.get(rates.Curve.remote().value.remote())") == {value}
+        """
+    run(NOTEBOOK, source)
+
+
+RENAME = """
+    from desk import rates
+    assert run(rates.rate) == 1
+    edit("desk/rates.py", "def rate", "def spot")
+    importlib.reload(rates)
+    """
+
+
+def test_the_function_that_a_reload_leaves_behind_is_named(run):
+    source = """
+        assert run(rates.spot) == ["desk.rates.rate"]
+        del rates.rate
+        assert run(rates.spot) == 1
+        """
+    run(RENAME, source)
+
+
+@pytest.mark.xfail(reason="ray-82")
+def test_a_function_can_be_renamed_before_a_reload(run):
+    assert run(RENAME, "print(run(rates.spot))") == "1\n"
+
+
 def test_an_edit_that_autoreload_leaves_alone_does_not_reach_tasks(run):
     source = """
         assert cell("from desk import rates; run(rates.rate)") == 1

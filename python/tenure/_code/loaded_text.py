@@ -14,7 +14,7 @@ _WITHOUT_MEANING = "EXTENDED_ARG", "NOP", "NOT_TAKEN", "PUSH_NULL"
 
 
 def is_loaded(spec: ModuleSpec, module: ModuleType) -> bool:
-    """Its variables are left out, since each worker compares those.
+    """Its variables are left out, since each worker compares those. So is a function that the file lacks.
 
     `%autoreload` compiles a function apart from its file, and leaves the others with their old lines. Each
     gets the file's equal code, so that it has the same digest as in a worker.
@@ -36,7 +36,7 @@ def is_loaded(spec: ModuleSpec, module: ModuleType) -> bool:
             matches.append(
                 (function, min(equal, key=lambda it: abs(it.co_firstlineno - code.co_firstlineno)))
             )
-        elif named or code.co_filename == spec.origin:  # A library has compiled the rest, as for a dataclass.
+        elif named:
             return False
     for function, code in matches:
         if function.__code__ != code or function.__code__.co_filename != code.co_filename:
@@ -47,7 +47,8 @@ def is_loaded(spec: ModuleSpec, module: ModuleType) -> bool:
 def _functions_in(module: ModuleType) -> list[FunctionType]:
     """Those with its globals that its variables lead to."""
     namespace = vars(module)
-    seen, waiting = {id(namespace)}, list[Any](namespace.values())
+    # In IPython the built-in names lead to the whole notebook, which may keep an older version's functions.
+    seen, waiting = {id(namespace), id(namespace.get("__builtins__"))}, list[Any](namespace.values())
     for value in waiting:
         kind = type(value)
         is_anothers = issubclass(kind, type) and value.__module__ != module.__name__
