@@ -66,6 +66,44 @@ def test_what_tenure_lacks_is_named(script):
     assert "has no ray.data. tenure runs tasks, and has none of Ray's libraries" in program.stderr
 
 
+def test_placement_groups_and_detached_actors_are_refused_with_a_remedy(script):
+    source = """
+        import pytest, tenure
+        tenure.stand_in_for_ray()
+        import ray
+        from tenure.util.placement_group import placement_group
+        from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
+
+        for use in placement_group, ray.util.placement_group, PlacementGroupSchedulingStrategy:
+            with pytest.raises(NotImplementedError, match="no placement groups .* named resources"):
+                use([{"CPU": 1}])
+        with pytest.raises(ImportError, match="no placement groups"):
+            import ray.util.placement_group
+        with pytest.raises(ValueError, match="no placement groups"):
+            ray.remote(placement_group_capture_child_tasks=True)
+        with pytest.raises(ValueError, match="detached.* a driver that stays"):
+            ray.remote(lifetime="detached")(type("Cache", (), {}))
+    """
+    script(source).succeed()
+
+
+def test_an_assignment_to_an_actors_class_reaches_its_instances(script):
+    source = """
+        import pytest, tenure
+
+        @tenure.remote
+        class Desk:
+            RATE = 1
+            def rates(self): return self.RATE, Desk.RATE
+
+        for Desk.RATE in 2, 3:
+            print(tenure.get(Desk.remote().rates.remote()))
+        with pytest.raises(AttributeError, match="before you make it remote"):
+            Desk.rates = lambda self: 4
+    """
+    assert script(source).succeed() == "(2, 2)\n(3, 3)\n"
+
+
 def test_a_task_knows_its_nodes_address_and_its_variables(cluster, script):
     cluster.add_node(cpus=1)
     source = """

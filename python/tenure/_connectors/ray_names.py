@@ -65,4 +65,3 @@ def _install() -> None:
             "before importing anything that imports Ray, and do not preload such a module on the nodes."
         )
     sys.meta_path.insert(0, _finder)
-    importlib.import_module("ray._raylet")  # Libraries use it without importing it.

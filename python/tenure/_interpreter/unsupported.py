@@ -20,6 +20,7 @@ def _each(why: str, names: str) -> dict[str, str]:
 
 ATTRIBUTES = {
     "DynamicObjectRefGenerator": DYNAMIC,
+    "util.placement_group": GROUPS,
     **_each(GRAPHS, "dag workflow"),
     **_each(_LIBRARY, "air autoscaler data experimental job_submission rllib serve train tune"),
 }
@@ -31,6 +32,7 @@ OPTIONS = {
     "max_pending_calls": "tenure does not limit an actor's pending calls. Limit them with wait().",
     "allow_out_of_order_execution": "In tenure each caller's calls always start in order.",
     **_each(GROUPS, "label_selector placement_group placement_group_bundle_index"),
+    "placement_group_capture_child_tasks": GROUPS,
     "max_tasks_per_child": "Use max_calls, which counts the tasks of one function.",
 }
 

@@ -6,6 +6,12 @@ from typing import TYPE_CHECKING
 from tenure._api.cluster import get_node_ip_address
 from tenure.util import scheduling_strategies
 from tenure.util.actor_pool import ActorPool
+from tenure.util.placement_group import (  # noqa: F401 (they only raise)
+    get_placement_group,
+    placement_group,
+    placement_group_table,
+    remove_placement_group,
+)
 from tenure.util.serialization import deregister_serializer, register_serializer
 
 if TYPE_CHECKING:
