@@ -74,3 +74,8 @@ So nothing is taken beside a `local` variable, nor if its code uses `id`, `hash`
 
 That change ends with its task, though the object lasts (names-51). To count it as a change to the process would cost a worker whenever two functions take turns, for a builder that only warms up a cached model.
 So the object is built again only for a task whose code can get at that cache.
+
+## A stand-in that raises when it is used
+
+For desk-54, a worker could replace a list that differs by an object whose every use raises the error. That copies nothing, and a task that never touches the list would run.
+It was rejected on paper. The list may be the only trace of a set-up, as with `LOADED.append(path)` after a library's call, and the error is then what tells the user to call `tenure.setup`. To tell those apart takes the same lists of calls that failed above.

@@ -86,6 +86,28 @@ All five rows stay open bugs, since a fork or b2aa64cc did better. No reader has
 | known-25 and known-26 | They hold where the variable steers native code. They are refuted for a library with no native call on that path, whose variable could be sent or undone. Those rows stay. |
 | ledger-41 and ledger-42 | They first held only in part, since a watch on pages sees a write to an array, and a dict's hit has a hook. As they are stated now, they hold. The check at each look-up was built because of that reading. |
 
+### The last attempt at those rows
+
+No row left the list by a fix. Three became narrower.
+
+| Row | Now right | Still wrong |
+|---|---|---|
+| draws-2 | A guard that begins as `None`, `False` or 0 is followed through the job's arguments and results. | Any other value that is only passed on. To follow those too would cost a worker for each task that sets `config.RATE` and passes it to a function that checks its sign and uses PyTorch. |
+| known-25 | The standard streams, the recursion limit and the limit on an integer's digits are put back. So is a logger's change beside a memo, if no branch can skip it. | A change in code that a cache or a `local` flag may skip, and any other state inside a library. |
+| worker-74 | The search for finalizers enters a function's closure and defaults. | An object in a cycle, whose finalizer runs in a later task. A collection after each such task would cost tens of milliseconds, and would miss `weakref.finalize`. |
+
+The streams were not made one more of the settings. A task that imports a module inside `redirect_stdout` would then have cost a worker.
+The guard's flow takes any parameter for any argument, so it may cost a worker that was not needed. That cost was not measured on a large code base.
+
+ledger-41 and ledger-42 are unchanged. A singleton's read could be traced in just those tasks whose code can assign what it uses. That would pass ledger-42's test, and would leave the case of its proof.
+
+**No proof was found for a library written wholly in Python.** For `calendar.setfirstweekday`, a ledger of the modules that the job names would see the change, and a watch on pages would make its check quick. So that part of known-25 and known-26 is a bug that is too hard, and no limit.
+
+**The order of a set (caller-71).** Python defines `pop` as taking an arbitrary member, and gives a set no order. Take a module with a set of objects that are hashed by address, or of strings, whose hashes differ between processes.
+Program A's tasks count the members that pass a test. Program B's tasks make the same loop, with a native function that keeps the first. Both have the same set and the same steps, and only B's answer depends on the order.
+A worker cannot have the caller's order, since a set whose table is laid out for other hashes finds none of its members. To raise refuses A, and so every program that loops over a set.
+For small integers a runtime could do better, by copying the table and the place of the last `pop` through CPython's private layout. That is the row's own case, and its answer is one that Python allows a fork to give.
+
 ## What was not done
 
 **`Watch`, `Checksums` and `Version` remain beside the ledger.** They ask whether a *pickle* has changed, and the ledger asks whether a *digest* has. A digest leaves out cached properties, `local` attributes and libraries' caches, all of which a pickle has.

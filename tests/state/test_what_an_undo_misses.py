@@ -127,19 +127,52 @@ def test_a_change_that_no_digest_shows_ends_with_its_task(count_workers, case):
     count_workers(f"{variables}\ndef work(number):\n found = {read}\n {change}\n return found")
 
 
-@pytest.mark.xfail(strict=True, reason="draws-2")
-def test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on(count_workers):
+PASSED_ON = {
+    "as an argument": ("False", "shift_unless(READY)"),
+    "as a count": ("0", "shift_unless(is_done=READY > 0)"),
+    "through two arguments": ("False", "pass_on(number, READY)"),
+    "through two results": ("None", "shift_unless_ready()"),
+    "as a text": ("''", "shift_unless(READY)"),
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("case", PASSED_ON)
+def test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on(count_workers, case):
     source = """
-        READY = False
+        READY = {}
         def mark():
             global READY
-            READY = True
+            READY = 1
         def shift_unless(is_done): return is_done or shift()
-        def work(number): return shift_unless(READY), mark(), calendar.firstweekday()
+        def pass_on(number, flag): return shift_unless(flag)
+        def state(): return READY
+        def is_ready(): return state()
+        def shift_unless_ready(): return is_ready() or shift()
+        def work(number): return {}, mark(), calendar.firstweekday()
         """
-    count_workers(SHIFT + textwrap.dedent(source))
+    count_workers(SHIFT + textwrap.dedent(source).format(*PASSED_ON[case]))
+
+
+def test_a_number_that_a_task_sets_and_passes_to_a_library_costs_no_worker(count_workers):
+    source = """
+        import calendar
+        YEAR = 2000
+        def set_year(year):
+            global YEAR
+            YEAR = year
+        def days_in(year): return 366 if calendar.isleap(year) else 365
+        def work(number): return set_year(2001 + number), days_in(YEAR)
+        """
+    assert count_workers(source) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="known-25")
 def test_a_tasks_setting_inside_a_library_ends_with_it(count_workers):
     count_workers(SHIFT + "def prepare(number): shift()")
+
+
+OPEN_CASES = {
+    f"test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on[{it}-as a text]": "draws-2"
+    for it in ("module", "script")
+}

@@ -3,7 +3,8 @@
 A library may keep the effect of a set-up inside itself, where no undo reaches. To undo the variable alone
 would then repeat the set-up, or skip one that is due. So a variable is a guard if it steers a function that
 can get at such a library. It steers a function that tests it, that tests the result of another which reads
-it, or that both reads and changes it. A `local` variable lasts as a library's state does.
+it, or that both reads and changes it. A flag or a count is also followed through arguments and results.
+A `local` variable lasts as a library's state does.
 A wrong "yes" only costs a worker.
 """
 
@@ -24,8 +25,11 @@ class Guards:
         """`lasting` has the last parts of the names of the variables that are never undone."""
         self._users: dict[str, list[tuple[CodeType, FunctionType]]] = {}
         """By word, the code that mentions it, with the function that the code is a part of."""
+        self._named: dict[object, list[tuple[CodeType, FunctionType]]] = {}
+        """The same, by the name under which that code is called."""
         for function in {id(it): it for it in functions}.values():
             for code in bytecode.with_inner(function.__code__):
+                self._named.setdefault(data_flow.name_in_calls(code), []).append((code, function))
                 for word in data_flow.words_in(code):
                     self._users.setdefault(word, []).append((code, function))
         self._answers: dict[object, bool] = {}
@@ -43,8 +47,10 @@ class Guards:
         trusted = ("flag", "keyed") if is_a_fill and not trusts_memos else _MEMOS
         words = frozenset(change.words & self._users.keys())
         replaced = [change.old] if type(change.old) is FunctionType and change.old is not change.new else []
-        if (key := (change.name, words, is_a_fill, trusts_memos, *replaced)) not in self._answers:
+        is_unset = change.old is None or (type(change.old) in (bool, int) and not change.old)
+        if (key := (change.name, words, is_a_fill, is_unset, trusts_memos, *replaced)) not in self._answers:
             steered = [it for word in words for it in self._steered_by(word, trusted)]
+            steered += (it for word in words if is_unset for it in self._indirect_testers_of(word, trusted))
             steered += [
                 (it.__code__, it) for it in replaced if words & data_flow.words_written_by(it.__code__)
             ]
@@ -79,6 +85,27 @@ class Guards:
         }
         users += (it for name in readers for it in self._users.get(name, ()))
         return [it for it in users if not data_flow.words_tested_by(it[0]).isdisjoint({word, *readers})]
+
+    def _indirect_testers_of(
+        self, word: str, trusted: tuple[str, ...]
+    ) -> list[tuple[CodeType, FunctionType]]:
+        """Those that test what comes from it through any calls. Any parameter may have any argument."""
+        waiting = [(it, word) for it in self._users_of(word, trusted)]
+        found, seen = [], set[tuple[int, str]]()
+        while waiting:
+            user, name = waiting.pop()
+            if (id(code := user[0]), name) in seen:
+                continue
+            seen.add((id(code), name))
+            found += [user] if name in data_flow.words_tested_by(code) else []
+            if name in data_flow.names_returned_by(code):
+                waiting += (
+                    (it, own) for own in [data_flow.name_in_calls(code)] for it in self._users.get(own, ())
+                )
+            for callee in (it for it, words in data_flow.words_passed_by(code) if name in words):
+                receivers = self._named.get(callee, ())
+                waiting += ((it, each) for it in receivers for each in bytecode.parameters_of(it[0]))
+        return found
 
     def _steered_by(self, word: str, trusted: tuple[str, ...]) -> list[tuple[CodeType, FunctionType]]:
         return self._testers_of(word, trusted) + [

@@ -61,6 +61,17 @@ def inputs_of_call(code: CodeType, offset: int) -> Inputs:
     return _inputs_of(code, (it for it in steps if call.contains(it) and it.offset < offset))
 
 
+@functools.lru_cache(maxsize=4096)
+def words_passed_by(code: CodeType) -> list[tuple[object, frozenset[str]]]:
+    """For each call, the last name of what it calls, and the words that its arguments come from."""
+    steps, found = steps_of(code), []
+    for call in (it for it in steps if it.action == "call"):
+        if target := target_of(call, steps):
+            arguments = (it for it in steps if call.contains(it) and it.start != call.start)
+            found.append((target[-1].argument, _inputs_of(code, arguments).words))
+    return found
+
+
 @functools.lru_cache(maxsize=1024)
 def names_read_before(code: CodeType, offset: int) -> frozenset[str]:
     steps = (it for it in steps_of(code) if it.offset < offset and it.action != "local")
