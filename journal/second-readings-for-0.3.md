@@ -1,0 +1,39 @@
+# Second readings for 0.3
+
+A model that wrote none of these changes tried to refute each. Its verdicts are model-labelled. It read code, records and documents, and ran none of the tests.
+
+## The slow disk in the test of a paused driver: accepted
+
+`kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow` slowed its disks with `strace`. It now preloads a library that delays the same call.
+
+- **The old test was wrong.** It meant to delay only writes, and [was measured](bugs/scale-1-slow-disks.md#why-that-test-once-timed-out) to stop the nodes at every system call. Its timeout came in a read before the fault.
+- **The new test is as strict about its subject.** The delay, the workload, the pause and the limits are the same. The store writes with `write_all_at`, and the native module takes `pwrite64` from the C library, so the delay applies.
+  The author saw the new test lose 684 of 1,000 results with the fix taken out.
+- **Two things remain.** That the tracer caused the earlier timeout is inferred, and was not reproduced. And nothing asserts that the delay applied, so the test would pass for no reason if the store began to write in another way.
+
+## The judge's excuse for an actor's death: accepted in part
+
+In seed 9101 of `actors_drivers`, a driver was deaf for 10.0 s and, 0.4 s later, mute for 14.0 s. Its actor died. The judge was changed to allow that, by counting silences less than 0.5 s apart as one.
+
+- **One unbroken silence of 24 s may end an actor.** The guarantees of b2aa64cc say that such a driver loses its running tasks, and the head declares it dead after 19 s.
+- **Two silences with a gap may not.** The head's log has no verdict on that driver, though the head was giving verdicts at the time. So the driver was not silent for even 19 s, and each of its two silences was within the 15 s that cost a driver nothing.
+- **This is the open bug [known-60](bugs/known-60-two-late-answers.md)**, "stalls for 14 s twice in a row", which b2aa64cc lists as a bug too. The check's own rule is that a known bug excuses nothing.
+  The run also shows that the row understates its harm: an actor with no restart loses its state.
+- The joining was later moved into `Judge.silent`, where it loosens every rule that asks how long a member was silent.
+
+## A relaunch and a database server: accepted
+
+The proof is for the part of nights-51 and nights-52 that concerns a server behind a socket.
+
+A script sends `call prepare()` to a server, and then checkpoints a task that reads a price and books a row. It is killed once that name is saved, and is relaunched.
+In history A, `prepare` empties the bookings and loads new prices. In history B, it only checks that the tables exist. The job cannot read its body, and both answer "ok".
+The runtime sees the same code and bytes in both. A is right only if the task runs again, and B only if it does not.
+
+| Attempt to refute it | Why that fails |
+|---|---|
+| Run every such task again, since promise 5 allows a repeat. | B then has a doubled total in every relaunch, and no job that reads a database can resume. |
+| Refuse the relaunch. | B is an ordinary program. |
+| Ask the server what has changed. | The runtime knows neither its protocol nor its credentials, and both histories may have other writers. |
+| Read the statements that the script sends. | That could catch a plain `DELETE` for known protocols, but not this script. |
+
+So no runtime is right for every server. The proof does not show that none could notice a plain `DELETE`. It does not cover SQLite or local files, which stay bugs.
