@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, TypeVar, Un
 
 from tenure._actors import ActorClass
 from tenure._actors import classes as actors
+from tenure._api import autoreload
 from tenure._api.options import STREAMING, ActorOptions, Options, TaskOptions
 from tenure._api.remote import Handles_co, TaskFunction
 from tenure._batches import Batch, submit_map
@@ -109,6 +110,7 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
     """
 
     def wrap(target: object) -> object:
+        autoreload.add_rule()
         if inspect.isclass(target) and target.__module__ != "builtins":
             return actors.wrap(target, options)
         return RemoteFunction._wrap(target, Options().updated(options))

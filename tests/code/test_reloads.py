@@ -209,6 +209,20 @@ def test_an_actors_class_follows_autoreload(run, old):
     run(NOTEBOOK, source)
 
 
+def test_what_the_notebook_has_imported_follows_autoreload_though_it_is_remote(run):
+    source = """
+        edit("desk/rates.py", "def rate", "import tenure\\n@tenure.remote\\ndef rate")
+        edit("desk/rates.py", "@dataclasses.dataclass", "@tenure.remote")
+        cell("from desk.rates import Curve, rate; named = rate.options(name='spot')")
+        calls = "tenure.get([rate.remote(), named.remote(), Curve.remote().value.remote()])"
+        for it in 1, 2, 3:
+            assert cell(calls) == [it, it, 10 * it], cell(calls)
+            edit("desk/rates.py", f"return {it}\\n", f"return {it + 1}\\n")
+            edit("desk/rates.py", f"{it}0 *", f"{it + 1}0 *")
+        """
+    run(NOTEBOOK, source)
+
+
 RENAME = """
     from desk import rates
     assert run(rates.rate) == 1
