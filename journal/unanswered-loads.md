@@ -26,3 +26,11 @@ A name that is loaded behind a cut of over 8 s used to keep its value in most ca
 | `test_handles_behind_a_cut.py`, `test_machines.py` | The handle must give its value or be dead. Before, it had to give its value, so **these are looser**. |
 | `…third_driver_has_a_verdict_too` | It required one repeat. It now requires exactly one more for each load that gave up. |
 | The planted bugs | The one for kept names is replaced by one that keeps the outcome of a task whose load has given up. |
+
+## A driver loads the name again at each use
+
+The recorded check found that only `get` tried the name again, and only for itself. After the owner was back, `f.remote(h)` and `wait([h])` still failed for good with an error that said "not confirmed", which the contract forbids (record-51).
+Every use in a driver now loads the name again, and the handle takes over that load's hold or refusal. `f.remote(h)` raises while the owner is still silent, so that no task fails for good.
+A result that was freed meanwhile gives an `ObjectFreedError` with its own message. Two fault tests tell a dead handle from a live one whose result was freed, so they now match that message's cause and not its remedy.
+
+What is left is a handle that went inside a task's argument during the silence. That task keeps the dead handle in every attempt.

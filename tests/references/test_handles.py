@@ -23,6 +23,9 @@ from tenure.exceptions import ObjectFreedError, OwnerLostError, TaskError
 
 pytestmark = pytest.mark.usefixtures("pair")
 
+OPEN_CASES = {"test_a_task_that_was_given_such_a_handle_in_the_silence_reads_it_later": "record-51"}
+EXPECTED_ERRORS = dict.fromkeys(OPEN_CASES, "did not answer when the handle was unpickled")
+
 
 @dataclass
 class Box:
@@ -289,16 +292,37 @@ def test_a_name_that_is_loaded_while_its_owner_seems_dead_reads_right_and_fails_
     assert get([handle, carried, echo.remote(pickle.loads(name))]) == [1] * 3
 
 
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda it: get(echo.remote(it)),
+        lambda it: get(tenure.remote(lambda handles: tenure.get(handles[0])).remote([it])),
+        lambda it: get(tenure.wait([it])[0][0]),
+        lambda it: get(next(tenure.as_completed([it]))),
+        lambda it: it.future().result(30),
+    ],
+    ids=["input", "carried", "wait", "as_completed", "future"],
+)
+def test_any_use_of_such_a_handle_works_once_its_owner_is_back(cluster, script, use):
+    _, handle, _ = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    assert use(handle) == 1
+
+
+def test_a_task_that_was_given_such_a_handle_in_the_silence_reads_it_later(cluster, script):
+    _, _, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    assert get(tenure.remote(lambda handles: tenure.get(handles[0])).remote(carrier)) == 1
+
+
 def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier(cluster, script):
     name, handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=False)
     (carried,), (again,), (stored,) = get([carrier, echo.remote([handle]), tenure.put([handle])])
     assert carried == again == stored == handle
     for dead in (handle, carried, stored, echo.remote(handle)):
-        with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
+        with pytest.raises(ObjectFreedError):
             get(dead)
-    for wait in tenure.wait, lambda handles: list(tenure.as_completed(handles)):
-        with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
-            wait([handle])
+    with pytest.raises(ObjectFreedError, match="did not answer when the handle was unpickled"):
+        get(handle)
+    assert tenure.wait([handle])[0] == list(tenure.as_completed([handle])) == [handle]
     with pytest.raises(ObjectFreedError):
         get(pickle.loads(name))
 

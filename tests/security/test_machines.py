@@ -339,8 +339,8 @@ def load_a_name_of_a_driver_that_is_suspended(clock_stops):
             name.unlink()
         try:
             assert tenure.get(handle, timeout=30) == "kept" * 1000
-        except tenure.exceptions.OwnerLostError as error:
-            assert "Unpickle the handle again" in str(error)
+        except (tenure.exceptions.OwnerLostError, tenure.exceptions.ObjectFreedError) as error:
+            assert "did not answer when the handle was unpickled" in str(error)
 
 
 @pytest.mark.parametrize("clock_stops", [True, False], ids=["suspended", "control"])

@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
-use tenure_core::{Blob, INPUTS_LIMIT, Renames, ResultId};
+use tenure_core::{Blob, INPUTS_LIMIT, Refusal, Renames, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
@@ -57,11 +57,16 @@ pub fn encode(
     let mut recipes = Vec::new();
     for argument in positional.iter().chain(named.iter().map(|(_, argument)| argument)) {
         slots.push(if let Ok(handle) = argument.cast_exact::<ObjectRef>() {
+            holds::load_again(py, [handle.get()], None)?;
             match handle.get().mention()? {
                 Mention::Live(id) => {
                     inputs.push(id);
                     recipes.extend(handle.get().is_recipe().then_some(id));
                     Slot::NextInput
+                }
+                // The task would fail for good, though the owner may come back.
+                Mention::Dead(id, why @ Refusal::Unanswered) if session.channel.is_of_driver() => {
+                    return Err(errors::of_dead_handle(py, id, why));
                 }
                 Mention::Dead(id, why) => Slot::Dead(id, why),
             }
@@ -85,6 +90,7 @@ pub fn encode(
         let others = PyList::new(py, others)?;
         let mut pickled = Pickled::value(&others).map_err(|error| errors::unpicklable(py, &what(), error))?;
         handles = std::mem::take(&mut pickled.handles);
+        holds::load_again(py, handles.iter().map(Py::get), None)?;
         mentions = handle::mentions(&handles)?;
         let encoded = value::Encoded::from_pickled(py, pickled)?;
         rest = if encoded.layout(py).size() <= MAX_INLINE_BYTES {

@@ -441,14 +441,14 @@ impl Client {
     }
 
     /// Starts a `get` for `next_watched` and `collect` to finish. Keep the handle until then.
-    fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
+    fn watch(&self, handle: &Bound<'_, ObjectRef>) -> PyResult<u64> {
         let session = self.session_for_read()?;
         let request = session.channel.new_request();
         reads::watch(session, handle, request, ReadMode::Get).map(|()| request.0)
     }
 
     /// The same for a `wait` that fetches nothing. `collect` gives `None` in place of the value.
-    fn watch_until_ready(&self, handle: &ObjectRef) -> PyResult<u64> {
+    fn watch_until_ready(&self, handle: &Bound<'_, ObjectRef>) -> PyResult<u64> {
         let session = self.session_for_read()?;
         let request = session.channel.new_request();
         reads::watch(session, handle, request, ReadMode::Wait { fetch: false }).map(|()| request.0)
@@ -501,7 +501,7 @@ impl Client {
         }
         let values = reads::values(py, &self.session, &handles, reply, None)?;
         if values.is_none() {
-            reads::watch(&self.session, handles[0].get(), request, ReadMode::Get)?;
+            reads::watch(&self.session, &handles[0], request, ReadMode::Get)?;
         }
         Ok(values.unwrap_or_default())
     }

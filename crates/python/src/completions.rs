@@ -101,6 +101,7 @@ impl Completions {
 impl Completions {
     fn add(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<()> {
         self.channel.check_open()?;
+        crate::holds::load_again(py, [handle.get()], None)?;
         if handle.get().is_unanswered() {
             return Err(errors::of_dead_handle(py, handle.get().id(), Refusal::Unanswered));
         }

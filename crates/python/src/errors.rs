@@ -249,6 +249,15 @@ pub fn of_dead_handle(py: Python<'_>, result: ResultId, why: Refusal) -> PyErr {
     }
 }
 
+/// The result of a handle whose first load was not answered has been freed, before that load or since.
+pub fn freed_unheld(result: ResultId) -> PyErr {
+    ObjectFreedError::new_err(format!(
+        "Result {result} has been freed. This handle did not keep it, because its owner on node {} did not answer \
+         when the handle was unpickled. Pass handles through tenure, which keeps them through a silence.",
+        result.owner.node
+    ))
+}
+
 fn freed(result: ResultId) -> PyErr {
     ObjectFreedError::new_err(format!(
         "Result {result} had been freed by its owner on node {} before this handle was unpickled. A pickled \

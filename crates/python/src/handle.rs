@@ -3,7 +3,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use pyo3::basic::CompareOp;
 use pyo3::exceptions::PyValueError;
@@ -25,14 +25,25 @@ pub struct ObjectRef {
     node: NodeId,
     process: ProcessId,
     seq: Seq,
-    /// `None` for a *dead* handle: a name that was loaded after its result had been freed, or while its owner was lost or silent.
-    /// It holds nothing, is never named in a request, and stays dead wherever it is passed.
+    /// A dead handle has one only if its name may be [loaded again](crate::holds::load_again).
     lease: Option<Lease>,
-    why_dead: Option<Refusal>,
+    /// An index into [`STATES`].
+    state: AtomicU8,
+    /// Its first load was not answered, and a later one was.
+    was_answered_late: AtomicBool,
     /// It is from `tenure.per_worker`, so tasks that are given it are routed.
     is_recipe: AtomicBool,
     /// A call of an actor's method has returned this very object.
     pub is_of_call: bool,
+}
+
+/// A handle is live, or *dead*: a name that was loaded after its result had been freed, or while its owner was lost or
+/// silent. A dead handle holds nothing, and is never named in a request.
+const STATES: [Option<Refusal>; 5] =
+    [None, Some(Refusal::Freed), Some(Refusal::Lapsed), Some(Refusal::OwnerLost), Some(Refusal::Unanswered)];
+
+fn state_of(why_dead: Option<Refusal>) -> u8 {
+    STATES.iter().position(|it| *it == why_dead).expect("every refusal is listed") as u8
 }
 
 const _: () = assert!(size_of::<ObjectRef>() <= 32);
@@ -40,19 +51,41 @@ const _: () = assert!(size_of::<ObjectRef>() <= 32);
 impl ObjectRef {
     /// Takes charge of a hold that the node has been told of.
     pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
-        Self::new(id, Ok(Lease::new(channel)))
+        Self::new(id, Some(Lease::new(channel)), None)
     }
 
-    pub fn dead(id: ResultId, why: Refusal) -> Self {
-        Self::new(id, Err(why))
+    /// Only a driver loads a name again. In a worker the attempt does not count, and the next one loads it anew.
+    pub fn dead(id: ResultId, why: Refusal, channel: &Arc<Channel>) -> Self {
+        let may_revive = why == Refusal::Unanswered && channel.is_of_driver();
+        Self::new(id, may_revive.then(|| Lease::new(channel)), Some(why))
     }
 
-    fn new(
-        ResultId { owner: OwnerId { node, process }, seq }: ResultId,
-        lease: Result<Lease, Refusal>,
-    ) -> Self {
-        let (why_dead, lease) = (lease.as_ref().err().copied(), lease.ok());
-        Self { node, process, seq, lease, why_dead, is_recipe: AtomicBool::new(false), is_of_call: false }
+    fn new(id: ResultId, lease: Option<Lease>, why_dead: Option<Refusal>) -> Self {
+        let ResultId { owner: OwnerId { node, process }, seq } = id;
+        let (state, (was_answered_late, is_recipe)) = (AtomicU8::new(state_of(why_dead)), Default::default());
+        Self { node, process, seq, lease, state, was_answered_late, is_recipe, is_of_call: false }
+    }
+
+    fn why_dead(&self) -> Option<Refusal> {
+        STATES[usize::from(self.state.load(Ordering::Relaxed))]
+    }
+
+    /// The channel through which this dead handle's name may be loaded again.
+    pub fn channel_for_another_load(&self) -> Option<&Arc<Channel>> {
+        self.lease.as_ref().filter(|_| self.is_unanswered()).map(Lease::channel).filter(|it| it.is_open())
+    }
+
+    /// Takes over the hold or the refusal of a later load of its name, unless another thread has done so.
+    pub fn take_over(&self, _gil: Python<'_>, later: &Self) {
+        if self.is_unanswered() {
+            let state = later.state.swap(state_of(Some(Refusal::Unanswered)), Ordering::Relaxed);
+            self.state.store(state, Ordering::Relaxed);
+            self.was_answered_late.store(!self.is_unanswered(), Ordering::Relaxed);
+        }
+    }
+
+    pub fn was_answered_late(&self) -> bool {
+        self.was_answered_late.load(Ordering::Relaxed)
     }
 
     pub fn id(&self) -> ResultId {
@@ -66,7 +99,7 @@ impl ObjectRef {
 
     /// Whether it is dead only because its owner did not answer when its name was loaded.
     pub fn is_unanswered(&self) -> bool {
-        self.why_dead == Some(Refusal::Unanswered)
+        self.why_dead() == Some(Refusal::Unanswered)
     }
 
     pub fn of_call(mut self) -> Self {
@@ -96,13 +129,13 @@ impl ObjectRef {
     /// time, so a handle that passes is the current session's.
     pub fn mention(&self) -> PyResult<Mention> {
         self.lease.iter().try_for_each(|lease| lease.channel().check_open())?;
-        Ok(self.why_dead.map_or(Mention::Live(self.id()), |why| Mention::Dead(self.id(), why)))
+        Ok(self.why_dead().map_or(Mention::Live(self.id()), |why| Mention::Dead(self.id(), why)))
     }
 }
 
 impl Drop for ObjectRef {
     fn drop(&mut self) {
-        if let Some(lease) = &self.lease {
+        if let Some(lease) = self.lease.as_ref().filter(|_| self.why_dead().is_none()) {
             if let Some(cache) = lease.channel().read_cache() {
                 cache.remove(self.id());
             }

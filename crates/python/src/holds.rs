@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
+use tenure_core::timing::HICCUP;
 use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
 use crate::channel::{Channel, LONGEST_LIST, Topic};
@@ -44,6 +45,26 @@ pub fn take_arguments(
             "The call has not run, because a handle in its arguments has been freed.",
         )),
     }
+}
+
+/// Loads again the names of those handles whose owners did not answer before, which revives them in place.
+/// A driver does that at each use, so a handle that it unpickled during a silence works once the owner is back.
+pub fn load_again<'a>(
+    py: Python<'_>,
+    handles: impl IntoIterator<Item = &'a ObjectRef>,
+    timeout: Option<Duration>,
+) -> PyResult<()> {
+    let dead: Vec<_> =
+        handles.into_iter().filter_map(|it| Some((it, it.channel_for_another_load()?))).collect();
+    for part in dead.chunks(LONGEST_LIST) {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout.max(HICCUP)));
+        let names = part.iter().map(|(handle, _)| Mention::Live(handle.id())).collect();
+        let Some(granted) = Claim::new(part[0].1, names, Cover::Name).wait_until(py, deadline)? else {
+            break;
+        };
+        part.iter().zip(&granted.handles).for_each(|((handle, _), later)| handle.take_over(py, later.get()));
+    }
+    Ok(())
 }
 
 /// Holds that the node has been asked for, and may refuse.
@@ -107,10 +128,10 @@ fn adopt(channel: &Arc<Channel>, mentions: &[Mention], refused: &[(ResultId, Ref
     let refused: FxHashMap<_, _> = refused.iter().copied().collect();
     let adopt = |mention: &Mention| match *mention {
         Mention::Live(id) => match refused.get(&id) {
-            Some(&why) => ObjectRef::dead(id, why),
+            Some(&why) => ObjectRef::dead(id, why, channel),
             None => ObjectRef::holding(id, channel),
         },
-        Mention::Dead(id, why) => ObjectRef::dead(id, why),
+        Mention::Dead(id, why) => ObjectRef::dead(id, why, channel),
     };
     mentions.iter().map(adopt).collect()
 }

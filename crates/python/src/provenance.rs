@@ -54,7 +54,9 @@ fn decode<'py>(
         Slot::Plain(value) => plain::to_python(py, value),
         Slot::NextInput => inputs.next().into_bound_py_any(py),
         Slot::NextOfRest => py.Ellipsis().into_bound_py_any(py),
-        Slot::Dead(id, why) => ObjectRef::dead(id, why).into_python(py)?.into_bound_py_any(py),
+        Slot::Dead(id, why) => {
+            ObjectRef::dead(id, why, &session.channel).into_python(py)?.into_bound_py_any(py)
+        }
     };
     let slots = slots.into_iter().map(slot).collect::<PyResult<Vec<_>>>()?;
     let output = result.seq.0.checked_sub(call.seq.first_output().0).filter(|&it| it < call.returns.into());

@@ -56,6 +56,10 @@ impl Channel {
         Self::new(Transport::Embedded(requests), mailbox)
     }
 
+    pub fn is_of_driver(&self) -> bool {
+        matches!(self.transport, Transport::Embedded(_))
+    }
+
     pub fn over_socket(stream: UnixStream, ring: Ring) -> Arc<Self> {
         Self::new(Transport::Socket(Socket::new(stream, ring)), Arc::default())
     }

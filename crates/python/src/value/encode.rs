@@ -158,6 +158,7 @@ impl Encoded {
     pub fn from_pickled(py: Python<'_>, Pickled { pickle, handles, buffers }: Pickled) -> PyResult<Self> {
         let buffer_lens = buffers.iter().map(PyUntypedBuffer::len_bytes).collect();
         let form = Form::Pickle { pickle_len: pickle.as_bytes(py).len(), buffer_lens };
+        crate::holds::load_again(py, handles.iter().map(Py::get), None)?;
         Ok(Self::assemble(form, Body::Pickle(pickle, buffers), handle::mentions(&handles)?, handles))
     }
 
