@@ -37,7 +37,9 @@ def read_loaded():
     try:
         return len(get(puppet.held["load"].result()))
     except ObjectLostError as error:
-        return REFUSED if "did not answer when the handle was unpickled" in str(error) else type(error).__name__
+        return (
+            REFUSED if "did not answer when the handle was unpickled" in str(error) else type(error).__name__
+        )
 
 
 def load_a_name_behind_a_cut(size_mib: int):
