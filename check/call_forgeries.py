@@ -45,7 +45,7 @@ LET_GO = event("constructed", 4, "n0", 21, key="d0-1.x/0", name="ledger") + even
 QUEUE_DIES = request("queue", 5, "ActorDiedError")[:1] + event("reply", 35, id=5, outcome="ActorDiedError")
 
 TRUTHS = [
-    fault("deaf", "d0", 6, 16) + fault("mute", "d0", 16.4, 31) + QUEUE_DIES,
+    fault("mute", "d0", 6, 31) + QUEUE_DIES,
     fault("kill", "n0", 6, 7) + QUEUE_DIES,
     NAMED + STUCK,
     tally() + DRAINED + answered(5, 0) + answered(8, 2, pid=22),
@@ -62,7 +62,7 @@ FORGERIES = [
     ("D8", event("actor", 4, key=A, restarts=-1) + NAMED + STUCK),
     ("A9", tally() + SHOT + event("tally", 7, "n0", 22, key=A) + answered(8, 0, pid=22) + FAILS_LATER),
     ("A10", tally(retries=-1) + WITHDRAWS),
-    ("A14", fault("deaf", "d0", 6, 16) + fault("mute", "d0", 16.6, 31) + QUEUE_DIES),
+    ("A14", fault("deaf", "d0", 6, 16) + fault("mute", "d0", 16.4, 31) + QUEUE_DIES),
     ("A14", fault("pause", "n0", 6, 8) + QUEUE_DIES),
     ("A1", tally() + start(5, 1) + start(6, 0)),
     ("A2", tally() + start(5, 0) + start(7, 0, pid=22)),
