@@ -170,6 +170,38 @@ def test_a_fixing_that_is_overwritten_after_its_set_up_raises(seen):
         """) == [True, ["QuantLib.fixings"]]
 
 
+OLD = "import QuantLib as ql; del ql.Calendar.addedHolidays, ql.Calendar.removedHolidays"
+"""It makes QuantLib as it was before version 1.43."""
+
+
+def test_holidays_are_compared_though_quantlib_cannot_list_their_changes(seen):
+    program = """
+        import old, market
+        def holiday(): return old and market.holiday()
+        before = run(holiday)
+        market.add_holiday()
+        refused = refusal(holiday)
+        ql.UnitedStates(ql.UnitedStates.NYSE).resetAddedAndRemovedHolidays()
+        after_reset = run(holiday)
+        tenure.setup(lambda: old and market.add_holiday())
+        [before, refused, after_reset, run(holiday)]
+        """
+    assert seen(program, old=OLD) == [False, ["QuantLib.holidays"], False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="state-82")
+def test_an_addition_to_an_old_quantlib_before_the_import_of_tenure_is_seen(script, tmp_path):
+    (tmp_path / "old.py").write_text(OLD)
+    script("""
+        import old
+        old.ql.TARGET().addHoliday(old.ql.Date(15, 7, 2020))
+        import contextlib, tenure
+        task = tenure.remote(lambda: old.ql.TARGET().isHoliday(old.ql.Date(15, 7, 2020)))
+        with contextlib.suppress(tenure.exceptions.StateError):
+            assert tenure.get(task.remote())
+        """).succeed()
+
+
 def test_an_addition_before_the_import_of_tenure_raises(script):
     program = script("""
         import QuantLib as ql

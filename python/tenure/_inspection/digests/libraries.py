@@ -249,8 +249,16 @@ def _parts_of_calendar(calendar: Any) -> list[object]:
     library, name = sys.modules["QuantLib.QuantLib"], calendar.name()
     if isinstance(calendar, library.BespokeCalendar) or not _names_only_markets(name):
         raise TypeError("its name does not show its holidays")
-    changes = (calendar.addedHolidays(), calendar.removedHolidays()) if name.startswith("Join") else ()
+    if name in edited_calendars and name.startswith("Join"):
+        raise TypeError("this version of QuantLib cannot list the holidays that it has been given")
+    if not name.startswith("Join") or not hasattr(calendar, "addedHolidays"):
+        return [name]
+    changes = calendar.addedHolidays(), calendar.removedHolidays()
     return [name, *(tuple(date.serialNumber() for date in dates) for dates in changes)]
+
+
+edited_calendars = set[str]()
+"""The names of those whose holidays have been changed, if QuantLib is too old to list such changes."""
 
 
 @functools.cache

@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from tenure._inspection import declarations, modules, reach
-from tenure._inspection.digests.libraries import calendars_of_markets
+from tenure._inspection.digests.libraries import calendars_of_markets, edited_calendars
 from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
@@ -54,6 +54,8 @@ _deferred: dict[str, Any] | None = None
 _deferring_count = 0
 _write_count = 0
 _exchange_rates: dict[str, list[object]] = {}
+_closed_at_first: dict[int, set[str]] = {}
+"""Before version 1.43, which lists changes to holidays: the markets that were closed on each edited date."""
 _reversals: Reversals | None = None
 _read: tuple[int, Tables] = -1, {}
 
@@ -65,7 +67,9 @@ def read_settings(ql: Any) -> dict[str, Any]:
 
 def _get(ql: Any) -> dict[str, Any]:
     settings = ql.Settings.instance()
-    found = {name: it for name, default in _FLAGS.items() if (it := getattr(settings, name)) != default}
+    found = {
+        name: it for name, default in _FLAGS.items() if (it := getattr(settings, name, default)) != default
+    }
     if not ql.IborCoupon.usingAtParCoupons():
         found["usingAtParCoupons"] = False
     return found | {"evaluationDate": settings.evaluationDate.serialNumber()}
@@ -144,13 +148,13 @@ def _write_deferred() -> None:
 def _set(ql: Any, options: dict[str, Any]) -> None:
     settings = ql.Settings.instance()
     for name, default in _FLAGS.items():
-        setattr(settings, name, options.get(name, default))
+        if getattr(settings, name, default) != (
+            value := options.get(name, default)
+        ):  # Old versions hide two.
+            setattr(settings, name, value)
     coupons = ql.IborCoupon
     coupons.createAtParCoupons() if options.get("usingAtParCoupons", True) else coupons.createIndexedCoupons()
-    if "evaluationDate" in options:
-        settings.evaluationDate = ql.Date(options["evaluationDate"])
-    else:
-        settings.resetEvaluationDate()
+    settings.evaluationDate = ql.Date(options["evaluationDate"]) if "evaluationDate" in options else ql.Date()
 
 
 def watch(ql: Any) -> None:
@@ -166,6 +170,8 @@ def _counting(write: Callable[..., object]) -> Callable[..., object]:
         global version
         if _reversals is not None:
             _note_reversal(_reversals, write.__name__, *args)
+        if write.__name__.endswith("Holiday") and not hasattr(library.Calendar, "addedHolidays"):
+            _note_holiday(*args, *kwargs.values())
         try:
             result = write(*args, **kwargs)
             if write.__name__.startswith("ExchangeRateManager"):
@@ -184,6 +190,22 @@ def _note_exchange_rate(rate: Any = None, *dates: Any) -> None:
     else:
         pair = f"{rate.source().code()}/{rate.target().code()}"
         _exchange_rates.setdefault(pair, []).append((rate.rate(), *(it.serialNumber() for it in dates)))
+
+
+def _note_holiday(calendar: Any, date: Any = None, *_: object) -> None:
+    """It comes before the write, which raises its own error if it is given no date."""
+    if isinstance(date, library.Date):
+        edited_calendars.add(calendar.name())
+        if (day := date.serialNumber()) not in _closed_at_first:
+            _closed_at_first[day] = _closed_on(day)
+
+
+def _closed_on(day: int) -> set[str]:
+    closed, date = set[str](), library.Date(day)
+    for name, calendar in calendars_of_markets():
+        with contextlib.suppress(RuntimeError):  # Some calendars cover only a few years.
+            closed.update([name] if calendar.isHoliday(date) else [])
+    return closed
 
 
 def tables() -> Tables | None:
@@ -214,9 +236,15 @@ def _fixings() -> Iterator[tuple[str, list[object]]]:
 
 
 def _holidays() -> Iterator[tuple[str, list[object]]]:
+    edited = [(day, first, _closed_on(day)) for day, first in sorted(_closed_at_first.items())]
     for name, calendar in calendars_of_markets():
-        added, removed = calendar.addedHolidays(), calendar.removedHolidays()
-        yield name, [it.serialNumber() for it in added] + [-it.serialNumber() for it in removed]
+        if hasattr(calendar, "addedHolidays"):
+            added = [it.serialNumber() for it in calendar.addedHolidays()]
+            removed = [it.serialNumber() for it in calendar.removedHolidays()]
+        else:
+            added = [day for day, first, now in edited if name in now and name not in first]
+            removed = [day for day, first, now in edited if name in first and name not in now]
+        yield name, [*added, *(-it for it in removed)]
 
 
 def _differences(callers: Tables, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
