@@ -6,15 +6,33 @@ import threading
 import time
 
 from cluster import pause_all
+from harness.sandbox import scratch
 
 from support import MIB
 from support.scenes.small_fleets import Fleet, assert_unchanged, checksums, draw
 
 # scale-1
 
-# Each write takes 20 ms, so values of 1 MiB reach the disk at 50 MB/s.
-SLOW_DISK = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=pwrite64"]
-SLOW_DISK += ["-einject=pwrite64:delay_enter=20ms"]
+# Each write takes 20 ms, so values of 1 MiB reach the disk at 50 MB/s. strace would also stop every other system call
+# of a thread that has yet to write, and on a busy host the test's tasks then take minutes.
+SLOW_DISK = """
+    #define _GNU_SOURCE
+    #include <dlfcn.h>
+    #include <unistd.h>
+
+    ssize_t pwrite64(int fd, const void *data, size_t size, off64_t at) {
+        usleep(20000);
+        return ((__typeof__(pwrite64) *)dlsym(RTLD_NEXT, "pwrite64"))(fd, data, size, at);
+    }
+"""
+
+
+def with_a_slow_disk() -> list[str]:
+    library = scratch() / "slow_disk.so"
+    subprocess.run(
+        ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_DISK, text=True, check=True
+    )
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def pause_this_driver(seconds: int, meanwhile: str = "true") -> None:
@@ -25,7 +43,7 @@ def pause_this_driver(seconds: int, meanwhile: str = "true") -> None:
 
 
 def pause_the_driver_of_kept_results(seconds: int, is_disk_slow: bool):
-    prefix = SLOW_DISK if is_disk_slow else []
+    prefix = with_a_slow_disk() if is_disk_slow else []
     Fleet(2, nodes_each=1, driver_disk_mib=400, node_prefix=prefix, store_mib=2048)
     refs = [draw(MIB) for _ in range(1000)]
     before = checksums(refs)
