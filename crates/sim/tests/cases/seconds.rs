@@ -101,6 +101,17 @@ fn a_drain_leaves_two_copies_on_other_machines() {
     }
 }
 
+/// Seed 81000268 with small drivers. Slots 3 and 4 share a machine, and slot 2 is full, as the driver is.
+#[test]
+fn a_drain_leaves_a_second_copy_on_the_same_machine_if_no_other_has_room() {
+    let made = (0..8).flat_map(|place| [submit(doubted(leaf(3)), &[], &[]), finish(place)]);
+    let read =
+        |place| [submit(task_on(4, [], value(SMALL, &[])), &[place], &[]), Step::Get(vec![Pick::Recent(0)])];
+    let mut script = with_a_small_driver(4, made.chain([sleep(60.0)]).chain((0..8).flat_map(read)));
+    (script.0.nodes[2].store_bytes, script.0.nodes[2].disk_bytes) = (LARGE / 2, 0);
+    script.at(10.0, drain(1)).at(10.5, crash(3, Manner::Plain)).check(loses_nothing);
+}
+
 /// Slot 2 has the second copies, so the only other heir is slot 3, which has room for only one.
 #[test]
 fn a_drain_does_not_ask_a_full_heir_again_and_again() {

@@ -65,6 +65,8 @@ struct Effort {
     /// The node that has been asked, and has yet to answer.
     asked: Option<(NodeId, CopyId)>,
     asks_left: u8,
+    /// So many more are asked on any machine, if the others have refused and a ready value would be left with one copy.
+    last_resorts_left: u8,
     /// The node that was asked last, also by an earlier effort that found none.
     last_asked: Option<NodeId>,
     retries_left: u8,
@@ -129,6 +131,7 @@ fn begin(state: &mut OwnerState, seq: Seq, goal: Goal, earlier: Option<Effort>, 
         goal,
         asked,
         asks_left,
+        last_resorts_left: asks_left,
         last_asked,
         retries_left: FETCH_RETRIES,
         was_refused,
@@ -202,20 +205,31 @@ pub(super) fn may_go_elsewhere(state: &OwnerState, seq: Seq) -> bool {
 
 /// Returns whether there is one to ask.
 fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, services: &mut Services) -> bool {
-    let (me, Effort { goal, asks_left, last_asked, .. }) = (services.cx.me.node, state.seconds.efforts[&seq]);
+    let (me, Effort { goal, asks_left, last_resorts_left, last_asked, .. }) =
+        (services.cx.me.node, state.seconds.efforts[&seq]);
     let stored = state.results.get(seq).and_then(Entry::stored).expect("it is stored");
     let (first, size, copy) = (stored.copies[0], stored.size, state.results.copy(seq, stored.checksum));
-    if asks_left == 0 || !state.results.needs_precaution(seq) || !has_source(stored, &services.cx) {
+    let is_left_with_one = match goal {
+        Goal::Vacate(leaving) => services.placement.is_draining(leaving),
+        Goal::Replace => state.results.second(seq).is_none(),
+        Goal::Secure(..) | Goal::HandOn => false,
+    };
+    let has_last_resort = last_resorts_left > 0 && is_left_with_one && shortage == Shortage::Room;
+    if (asks_left == 0 && !has_last_resort)
+        || !state.results.needs_precaution(seq)
+        || !has_source(stored, &services.cx)
+    {
         return false;
     }
     // The neighbour may be the one that has no room.
     let search = if asks_left == NODES_ASKED {
         Search::Neighbours
     } else {
-        last_asked.filter(|_| asks_left == 1).map_or(Search::InTurn, Search::After)
+        last_asked.filter(|_| asks_left <= 1).map_or(Search::InTurn, Search::After)
     };
     let is_excluded = |node| node == me || node == first || goal == Goal::Vacate(node);
-    let choice = requests::choose(state, seq, search, Some(first), is_excluded, services);
+    let choice =
+        requests::choose(state, seq, search, (asks_left > 0).then_some(first), is_excluded, services);
     let needs_another_machine = match shortage {
         // A second copy that is staying gains nothing by moving within its machine.
         Shortage::Room => goal == Goal::Replace && state.results.second(seq).is_some(),
@@ -225,7 +239,8 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
         return false;
     };
     let effort = state.seconds.efforts.get_mut(&seq).expect("it has begun");
-    (effort.asked, effort.asks_left, effort.last_asked) = (Some((node, copy)), asks_left - 1, Some(node));
+    (effort.asked, effort.last_asked) = (Some((node, copy)), Some(node));
+    *if asks_left > 0 { &mut effort.asks_left } else { &mut effort.last_resorts_left } -= 1;
     let slow_copy = Duration::from_micros(size / SLOW_LINK_BYTES_PER_US);
     set_due(state, seq, Some(services.cx.now + PATIENCE + slow_copy));
     requests::ask(state, seq, CopyPurpose::Second, node, &mut services.cx);
