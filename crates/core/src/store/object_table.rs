@@ -392,6 +392,11 @@ impl ObjectTable {
         cx.effects.push(Effect::Disk(DiskOp::Spill { from, to, is_kept }));
     }
 
+    /// Whether anything has a pin on a copy's extent, besides that copy and the twins that share it.
+    pub fn is_in_use(&self, extent: Extent) -> bool {
+        self.extents.is_in_use(extent, |it| self.copies.get(it).is_some_and(|it| it.extent == extent))
+    }
+
     /// Asks the disk for room. Gives the applicant back if there is no point.
     pub fn reserve(&mut self, applicant: Applicant, cx: &mut Context) -> Result<(), Applicant> {
         let Some(extent) = self.extents.allocate_disk(applicant.size) else {

@@ -111,7 +111,7 @@ impl Shares {
                 copy.is_none() && arrivals.hops(id).is_none()
             }
             (Pass::Dropping, Some((Kind::Spare, extent)))
-                if self.is_beyond_share() && objects.extents.pins(extent) == 1 =>
+                if self.is_beyond_share() && !objects.is_in_use(extent) =>
             {
                 objects.drop_and_report(id, cx);
                 true

@@ -26,7 +26,7 @@ impl ToDisk {
     pub fn step(&mut self, objects: &mut ObjectTable, cx: &mut Context) -> bool {
         let Some(&(_, id)) = self.line.front().filter(|(due, _)| *due <= cx.now) else { return false };
         let in_memory = objects.copies.get(id).map(|copy| copy.extent).filter(|it| !it.is_on_disk());
-        if in_memory.is_some_and(|it| objects.extents.pins(it) == 1) && !objects.is_disk_full(cx.now) {
+        if in_memory.is_some_and(|it| !objects.is_in_use(it)) && !objects.is_disk_full(cx.now) {
             if objects.spilling_bytes >= SPILL_WINDOW_BYTES {
                 return false;
             }

@@ -41,3 +41,21 @@ fn the_seeds_that_were_traced_later_keep_every_promise() {
     let writers = [42221, 45653].map(Plan::with_writers);
     plain.iter().chain(&generators).chain(&writers).for_each(|plan| drop(passes(plan)));
 }
+
+/// A twin ran confined beside its silent lender, and read another, which waited for the first to end.
+#[test]
+fn a_twin_that_runs_beside_a_silent_lender_does_not_hold_back_those_that_it_reads() {
+    passes(&Plan::with_twins(81000010));
+}
+
+/// The two copies share an extent, and each took the other's pin for a reader's.
+#[test]
+fn a_twin_that_only_recipes_need_leaves_memory_though_it_shares_its_originals_bytes() {
+    passes(&Plan::with_twins(81000223));
+}
+
+/// The original had been given a twin that strayed, and so was made from the value that stands.
+#[test]
+fn a_twin_does_not_run_beside_its_original_because_of_an_input_that_they_share() {
+    passes(&Plan::with_twins(81000392));
+}

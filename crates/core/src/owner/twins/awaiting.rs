@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use smallvec::{SmallVec, smallvec};
 
+use super::families::{self, Families};
 use super::grafting::{self, Container};
-use super::{families, is_stand_in};
+use super::{Twins, is_stand_in};
 use crate::context::Context;
 use crate::owner::copies::seconds::{self, Goal};
 use crate::owner::copies::{self, securing};
@@ -28,13 +29,15 @@ use crate::services::Services;
 use crate::signal::Asker;
 use crate::{
     Ancestry, Answer, Cause, CopyId, Digest, Failure, GraftedRecipe, Maturity, Message, Need, NodeId,
-    Original, OriginalBytes, ResultId, Seq, Stop, TaskSeq, TwinMessage,
+    Original, OriginalBytes, ResultId, Seq, Stop, TaskSeq, Time, TwinMessage,
 };
 
 #[derive(Clone, Debug)]
 pub(super) struct Awaiting {
     /// The task whose output it first came in.
     pub parent: TaskSeq,
+    /// Its handles that stand for originals. Any other twin among them was given to the original as it is.
+    pub twinned: SmallVec<[Seq; 2]>,
     /// The outputs whose originals have values, or will have.
     lent: SmallVec<[Lent; 1]>,
     /// The others, with the digests that they had.
@@ -54,6 +57,8 @@ pub(super) struct Awaiting {
     has_lost_lender: bool,
     /// The output that it came in has been undone, so it ends once nothing holds it.
     is_disowned: bool,
+    /// Its family counts it as waiting for its original.
+    is_counted: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -80,6 +85,7 @@ impl Awaiting {
         let (ran_us, output_bytes) = recipe.map_or((0, 0), |recipe| (recipe.ran_us, recipe.output_bytes));
         Self {
             parent,
+            twinned: SmallVec::new(),
             lent: SmallVec::new(),
             absent: Vec::new(),
             given_up: Vec::new(),
@@ -91,6 +97,7 @@ impl Awaiting {
             is_lender_silent: false,
             has_lost_lender: false,
             is_disowned: false,
+            is_counted: false,
         }
     }
 
@@ -113,10 +120,28 @@ impl Awaiting {
     fn lender(&self) -> Option<crate::OwnerId> {
         Some(self.lent.first()?.originals.first()?.owner)
     }
+
+    fn join_family(&mut self, families: &mut Families) {
+        if !std::mem::replace(&mut self.is_counted, true) {
+            families.join(self.parent, self.lender());
+        }
+    }
+
+    /// `given_up` is when it gave up an original that may be running, if it did.
+    fn leave_family(&mut self, families: &mut Families, given_up: Option<Time>) {
+        self.join_family(families);
+        self.is_counted = false;
+        families.leave(self.parent, self.lender(), given_up);
+    }
 }
 
 fn awaiting(state: &mut OwnerState, seq: TaskSeq) -> &mut Awaiting {
     state.twins.awaiting.get_mut(&seq).expect("it is a twin in its first run")
+}
+
+fn with_families(state: &mut OwnerState, seq: TaskSeq) -> (&mut Awaiting, &mut Families) {
+    let Twins { awaiting, families, .. } = &mut state.twins;
+    (awaiting.get_mut(&seq).expect("it is a twin in its first run"), families)
 }
 
 pub(super) fn begin(state: &mut OwnerState, seq: TaskSeq, mut awaiting: Awaiting) {
@@ -124,7 +149,7 @@ pub(super) fn begin(state: &mut OwnerState, seq: TaskSeq, mut awaiting: Awaiting
     awaiting.lent.iter().filter(|_| awaiting.is_retaining).for_each(|lent| state.results.retain(lent.twin));
     // If it comes to run, it may return handles too.
     state.tasks.run(seq).ancestry = Some(Arc::new(Ancestry { hands_over: true, ..Ancestry::default() }));
-    state.twins.families.join(awaiting.parent, awaiting.lender());
+    awaiting.join_family(&mut state.twins.families);
     state.twins.awaiting.insert(seq, awaiting);
 }
 
@@ -174,10 +199,14 @@ pub(in crate::owner) fn take_over(state: &mut OwnerState, seq: TaskSeq, services
     let task = state.tasks.task(seq);
     if rule::may_be_confined(task) && !is_stand_in(&task.template) && awaiting(state, seq).is_lender_silent {
         mark_strayed(state, seq);
+        // The attempt may read a twin that cannot run confined, and that one waits for the family to end.
+        let (awaiting, families) = with_families(state, seq);
+        awaiting.leave_family(families, Some(services.cx.now));
         return false;
     }
-    let (asker, awaiting) =
-        (Asker::Task { owner: state.results.owner.process, task: seq }, awaiting(state, seq));
+    let asker = Asker::Task { owner: state.results.owner.process, task: seq };
+    let (awaiting, families) = with_families(state, seq);
+    awaiting.join_family(families);
     awaiting.step = Step::Locating;
     for lent in &mut awaiting.lent {
         lent.is_located = false;
@@ -190,9 +219,11 @@ pub(in crate::owner) fn take_over(state: &mut OwnerState, seq: TaskSeq, services
 }
 
 fn has_strayed_handle(state: &OwnerState, seq: TaskSeq) -> bool {
-    let (parent, task) = (state.twins.awaiting[&seq].parent, state.tasks.get(seq).expect("it has a run"));
-    let own = task.handles().iter().filter(|handle| handle.owner == state.results.owner);
-    own.filter_map(|handle| state.twins.all.get(&handle.seq)).any(|it| it.has_strayed && it.parent == parent)
+    let Awaiting { parent, twinned, .. } = &state.twins.awaiting[&seq];
+    twinned
+        .iter()
+        .filter_map(|twin| state.twins.all.get(twin))
+        .any(|it| it.has_strayed && it.parent == *parent)
 }
 
 /// Has the outputs that wait for these twins undone, and keeps later grafts from sharing them.
@@ -205,14 +236,13 @@ fn mark_strayed(state: &mut OwnerState, seq: TaskSeq) {
     }
 }
 
-fn stray(state: &mut OwnerState, seq: TaskSeq, now: crate::Time) {
+fn stray(state: &mut OwnerState, seq: TaskSeq, now: Time) {
     mark_strayed(state, seq);
-    let awaiting = awaiting(state, seq);
-    let (parent, lender) = (awaiting.parent, awaiting.lender());
+    let (awaiting, families) = with_families(state, seq);
+    awaiting.leave_family(families, Some(now));
     awaiting.given_up.extend(awaiting.originals());
     awaiting.lent.clear();
     awaiting.step = Step::Strayed;
-    state.twins.families.leave(parent, lender, Some(now));
 }
 
 /// An owner has answered for one of the task's handles. Returns the answer, unless that is for an original.
@@ -270,7 +300,7 @@ fn on_failed(
         (!is_stand_in(&state.tasks.task(seq).template), stalling::may_pass(&failure, &services.cx));
     let is_loss = matches!(failure.cause, Cause::OwnerLost | Cause::Freed);
     let is_lenders = is_loss && failure.result == original;
-    let awaiting = awaiting(state, seq);
+    let (awaiting, families) = with_families(state, seq);
     (awaiting.step, awaiting.is_lender_silent) = (Step::Idle, is_lenders && may_pass);
     if is_lenders && may_pass {
         state.tasks.task(seq).outputs(seq).for_each(|twin| state.waiters.wake(twin));
@@ -278,12 +308,10 @@ fn on_failed(
             return state.twins.resting.push(seq);
         }
     } else if is_lenders && awaiting.lent.iter().all(|lent| lent.originals.len() > 1) {
-        let (parent, lost) = (awaiting.parent, awaiting.lender());
+        awaiting.leave_family(families, Some(services.cx.now));
         awaiting.given_up.extend(awaiting.lent.iter_mut().map(|lent| lent.originals.remove(0)));
         awaiting.has_lost_lender = true;
-        let next = awaiting.lender();
-        state.twins.families.leave(parent, lost, Some(services.cx.now));
-        state.twins.families.join(parent, next);
+        awaiting.join_family(families);
         return state.runnable.push_back(seq);
     } else if !may_pass && (is_lenders || (has_recipe && (is_loss || awaiting.has_lost_lender))) {
         stray(state, seq, services.cx.now);
@@ -452,7 +480,7 @@ fn finished_handles(state: &OwnerState, seq: TaskSeq) -> Vec<Seq> {
 }
 
 /// A task's outputs are about to become ready. If they are its originals', so do those that have only a recipe.
-pub(in crate::owner) fn before_commit(state: &mut OwnerState, seq: TaskSeq, now: crate::Time) {
+pub(in crate::owner) fn before_commit(state: &mut OwnerState, seq: TaskSeq, now: Time) {
     let Some(awaiting) = seq.first_output().is_twin().then(|| state.twins.awaiting.get(&seq)).flatten()
     else {
         return;
@@ -510,7 +538,7 @@ pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, end: &RunEnd, s
     };
     stop_retaining(state, seq);
     drop_question(state, seq, &mut services.cx);
-    let awaiting = state.twins.awaiting.remove(&seq).expect("it was just found");
+    let mut awaiting = state.twins.awaiting.remove(&seq).expect("it was just found");
     let asker = Asker::Task { owner: state.results.owner.process, task: seq };
     awaiting.given_up.iter().for_each(|&original| services.locator.withdraw(original, Need::Copy, asker));
     for original in awaiting.originals() {
@@ -521,6 +549,6 @@ pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, end: &RunEnd, s
     }
     // If it has run beside a silent lender, the original may still be running.
     let has_overtaken = !has_accepted && awaiting.is_lender_silent;
-    state.twins.families.leave(awaiting.parent, awaiting.lender(), has_overtaken.then_some(services.cx.now));
+    awaiting.leave_family(&mut state.twins.families, has_overtaken.then_some(services.cx.now));
     families::end_if_over(state, (awaiting.parent, awaiting.lender()), services);
 }

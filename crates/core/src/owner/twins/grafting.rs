@@ -268,6 +268,8 @@ impl<'a> Grafter<'a> {
             None => Default::default(),
         };
         let mut awaiting = awaiting::Awaiting::new(parent, task.recipe.as_ref());
+        let given = task.recipe.iter().flat_map(|it| it.inputs.iter().chain(&it.carried));
+        awaiting.twinned.extend(given.filter_map(|it| Some(self.twins.get(it)?.seq)));
         for &&crate::GraftedResult { result, index, ref maturity } in outputs {
             let twin = seq.output(index as usize);
             let mut originals = smallvec![result];
