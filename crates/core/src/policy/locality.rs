@@ -45,7 +45,9 @@ pub(super) struct Locality {
     next_theft: Option<Time>,
     /// The nodes that may have gained room or a queue since their queues were last looked at.
     stirred: Vec<NodeId>,
-    next_survey: Time,
+    /// When all the queues were last looked at, and when that is due again because a later round has passed over some.
+    surveyed: Time,
+    next_survey: Option<Time>,
 }
 
 /// Whether a node has a copy of a value, as far as the owners here know.
@@ -118,23 +120,25 @@ impl Locality {
     /// The queues that may have opened since this was last called.
     pub fn queues_to_look_at(&mut self, now: Time) -> Vec<(QueueId, NodeId)> {
         let count = self.queues.count();
-        if count <= QUEUES_ALWAYS_SURVEYED || now >= self.next_survey {
+        let due = self.surveyed + SURVEY_PAUSE_FOR_EACH * count as u32;
+        if count <= QUEUES_ALWAYS_SURVEYED || now >= due {
             self.stirred.clear();
-            self.next_survey = now + SURVEY_PAUSE_FOR_EACH * count as u32;
+            (self.surveyed, self.next_survey) = (now, None);
             return self.queues.ids();
         }
+        self.next_survey = (now > self.surveyed).then_some(due);
         let ids = |node| self.queues.classes().map(move |(id, _)| (id, node));
         self.stirred.drain(..).flat_map(ids).collect()
     }
 
     /// When to look at the queues that rounds are passing over.
     pub fn next_survey(&self) -> Option<Time> {
-        (self.queues.count() > QUEUES_ALWAYS_SURVEYED).then_some(self.next_survey)
+        self.next_survey.filter(|_| self.queues.count() > QUEUES_ALWAYS_SURVEYED)
     }
 
     /// A round has ended with queues still open.
     pub fn survey_next_time(&mut self) {
-        self.next_survey = Time::default();
+        (self.surveyed, self.next_survey) = (Time::default(), Some(Time::default()));
     }
 
     /// Whether [`Self::balance`] should be called now, for each class. Call it when no other task can be placed.
@@ -220,4 +224,42 @@ pub(super) fn can_be_waited_for(
         && runner.fits(request)
         && runner.suits(request)
         && (runner.has_room(request) || runner.load.fetching > 0 || now - runner.last_sent < patience)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+
+    use super::*;
+    use crate::fixtures::{at_ms, template};
+    use crate::policy::constraints::Constraints;
+    use crate::policy::footprint::{Footprint, Part};
+    use crate::policy::ready::{ReadyTask, Ticket};
+    use crate::{OwnerId, ProcessId, Rank, Resources, Seq, TaskSeq, UNIT};
+
+    #[test]
+    fn many_queues_are_surveyed_again_only_if_a_round_has_passed_over_them() {
+        let (mut locality, template) = (Locality::default(), template(1, UNIT, Resources::cpus(1)));
+        let owner = OwnerId { node: NodeId(1), process: ProcessId::DRIVER };
+        for number in 0..100 {
+            let ticket = Ticket {
+                rank: Rank::default(),
+                is_critical: false,
+                length: 0,
+                seniority: Reverse(Seq(number)),
+                task: Reverse(TaskSeq::of_first_output(Seq(number))),
+                owner: owner.process,
+                is_measured: false,
+                is_backup: false,
+            };
+            let part = Part { result: owner.result(Seq(number)), bytes: 1 << 20, readers: 1 };
+            let footprint = Footprint::of([(part, &[][..])].iter());
+            let task = ReadyTask { ticket, template: template.clone(), constraints: None, footprint };
+            locality.queues.push(QueueId::of(&template, Constraints::NONE), NodeId(number), task, at_ms(0));
+        }
+        let mut round = |millis| (locality.queues_to_look_at(at_ms(millis)).len(), locality.next_survey());
+        assert_eq!(round(10), (100, None));
+        assert_eq!(round(11), (0, Some(at_ms(12))));
+        assert_eq!(round(12), (100, None));
+    }
 }
