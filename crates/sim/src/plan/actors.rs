@@ -214,8 +214,8 @@ impl Workload {
             duty: Duty::Call,
             nature: Nature::Random,
             needs: Resources::default(),
-            // One that kills its own actor would otherwise never end.
-            max_retries: any_limit(rng).or(steps.iter().any(|it| matches!(it, Step::Kill(..))).then_some(4)),
+            // One that kills or crashes its own actor, itself or through what it submits, would otherwise never end.
+            max_retries: any_limit(rng).or(may_end_an_actor(&steps, false).then_some(4)),
             backup: BackupRule::Never,
             ..Task::new(steps, vec![self.contents(rng)])
         };
@@ -254,6 +254,16 @@ impl Workload {
             (rng.f32() < self.nested_handles).then(|| if rng.bool() { any_actor(rng) } else { LATEST });
         Contents { size: one_of(rng, &[8, 8, INLINE_BYTES, CARRIED_BYTES + 1]), inner: Vec::from_iter(inner) }
     }
+}
+
+/// A method's own crash comes only in its first runs. A nested task is new at each retry, so its crash comes again.
+fn may_end_an_actor(steps: &[Step], is_nested: bool) -> bool {
+    steps.iter().any(|step| match step {
+        Step::Kill(..) => true,
+        Step::Crash { .. } => is_nested,
+        Step::Submit { task, .. } => may_end_an_actor(&task.steps, true),
+        _ => false,
+    })
 }
 
 fn any_actor(rng: &mut Rng) -> Pick {
