@@ -123,3 +123,34 @@ The time goes to imports. Each of its 100 crashes costs a new worker, and each n
 
 Four CPUs need 43 s for those imports alone. The other 41 s were not broken down, and include a line that the scenario writes for each read.
 **This is not fixed.** A job's fork server could import such modules once, or a worker could import what fills a registry only when a task reads that.
+
+## Traced in the last stage
+
+From 81000000, 1,000 seeds of each of the ten kinds ran on 17f5ee15, and 20 failed. No exemption was added, and the oracle is unchanged.
+
+| Seeds | What was wrong | Mend |
+|---|---|---|
+| 81000268 with `--small-drivers` | **A kept result was lost.** A node drained while the owner and every other machine were full. The owner asked one full node eight times, and never the node with room on the first copy's machine. It let the second copy go, and the first copy's node then crashed. | Once those asks are spent, a ready value that would be left with one copy goes round all nodes. A first try only changed the last four asks. The scripted case showed that the owner may fill up after those. |
+| 81000010 with `--twins` | **A job hung.** A twin ran confined beside its silent lender, and read a twin that could not be confined. That one waited for their family to end, and the family waited for the first. | A twin leaves its family when it starts to run, and joins again if it goes back to its original. |
+| 81000392 with `--twins` | **A task ran twice at once.** A twin strayed because one of its inputs had, though its original had been given that same input. | Only the handles that stand for originals count. |
+| 81000223 with `--twins` | **A dropped value stayed in memory.** A twin and its original shared an extent, and parking took the other's pin for a reader's. | Parking uses the rule that eviction had. |
+| 52001673, 52001740, 81000467 and 81000592 with `--actors` | The plan could not end. A method with unlimited retries submitted a task that crashed or killed its actor, and each retry submitted a new one. 81000467 was traced, and the others show the same endless retries of one method. | Such a method has four retries. |
+
+These were traced as far as the table says, and still fail. None shows a loss or a wrong value.
+
+| Seeds | What is known |
+|---|---|
+| 81000683 and 81000740 with `--twins` | The child of a confined attempt could not be confined, and waited about 20 s. That looks like twins-52, as do 81000623 and 81000808. |
+| 81000910 with `--twins` | A worker died each time that its task had returned handles. The task failed with `ObjectFreedError`, which names the wrong cause. |
+| 81000528 with `--actors`, and probably 61000075 | An actor's constructor seems to have waited for a call on a silent node. A driver's call to the unstarted actor was withdrawn after 7 s, which `lives::find` intends and the oracle does not allow. |
+| 81000975 | A task whose output fits only one node's store waited over 53 s beside that node, where its job's tasks had failed. |
+| 81000694 with `--accounts`, 61000037 with `--twins` | A value was in memory just over 30 s after its last reference, while verdicts were held up. In the first it had been fetched again after a damaged spill. |
+| 81000908 with `--generators` | A stalled generator's unmade item counts as held, and takes no memory. 51030099 was the same, and now passes by its timing. |
+| 81000681 with `--generators`, 81000084 and 81000909 with `--actors`, 81000624 with `--stretches`, 81000669 with `--small-drivers` | A task waited 5 to 23 s beside an idle node. They were not traced. |
+
+65008736, 42001129, 51031834, 51020115, and 2601 with `--generators` fail as before.
+
+### Stores that were not empty
+
+The program that showed waves-74 was not kept. A new one ran 40 times on three nodes, each time with three waves of 60 uneven chains, plain and forced cancels, and a pause of the driver of 2 to 24 s in each wave.
+In 24 runs the pause came at a random moment, also while the driver was submitting. Every value that was read was right, the stores were empty within 4 s, and no audit repaired anything.

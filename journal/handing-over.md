@@ -66,3 +66,5 @@ A runtime could do better, so it is no limit. Four mends were worked out on pape
 - The lender's *earlier* calls to that actor must be handed over too, with their inputs. After `account.add.remote(x); return account.total.remote()`, a twin of the second call alone would give a wrong total.
 - If the actor has restarted, nobody knows whether the call ran, so the twin needs the call's retries and its epoch.
 - A generator's end needs the same for its items.
+
+The last stage looked at it again, and left it. Waiting only where that cannot deadlock is no mend: a call that waits for its caller's next step looks exactly like a slow one, and the row's own test is such a call.

@@ -32,7 +32,7 @@ These are single runs from before stretches, on a shared machine, on which one b
 | Change | Evidence |
 |---|---|
 | Recalls look only at nodes with a backlog. Tables of nodes are hashed. Suspects and the dead have small sets. A list of copies is sorted beyond its first 16. Only batches that are gathering are kept in order of time. | These were timed only together. A stress call fell from 83 to 58 µs, and a step of 200 ms from 90 to 52 µs. `Recalls::plan` had been 21% of the latter, and left the profile. |
-| A round looks only at the queues of nodes that have changed. | That scan was 9% of a step of 200 ms. It was not timed alone. It also wakes the loop when nothing has changed (loops-72), for which there is [a patch](patches/loops-72-survey-only-after-a-change.patch) that has not been compiled. |
+| A round looks only at the queues of nodes that have changed. | That scan was 9% of a step of 200 ms. It was not timed alone. It also woke the loop when nothing had changed (loops-72). A survey is now scheduled only after a round that has passed over some queues. That has a unit test, and was not timed. |
 | On over 64 nodes, a task goes to a small input if that node has room. | On 500 nodes, with an owner that reads a message in 8 µs, it heard 3.2 messages for each stress call instead of 4.1. The phase took 2.07 s instead of 2.61. |
 | That node's window may be deeper while the queue is long. | 2.7 messages, and 1.71 s. The core's CPU stayed at 37 µs, so the gain is in sockets, and in the connections that nodes need not open. |
 | [Links on other threads](owner-threads.md) | See that page. |
