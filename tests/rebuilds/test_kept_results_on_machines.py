@@ -18,9 +18,11 @@ from support.scenes.small_fleets import Fleet, assert_unchanged, checksums, draw
 SLOW_DISK = """
     #define _GNU_SOURCE
     #include <dlfcn.h>
+    #include <fcntl.h>
     #include <unistd.h>
 
     ssize_t pwrite64(int fd, const void *data, size_t size, off64_t at) {
+        close(creat(MARK, 0600));
         usleep(20000);
         return ((__typeof__(pwrite64) *)dlsym(RTLD_NEXT, "pwrite64"))(fd, data, size, at);
     }
@@ -28,10 +30,9 @@ SLOW_DISK = """
 
 
 def with_a_slow_disk() -> list[str]:
-    library = scratch() / "slow_disk.so"
-    subprocess.run(
-        ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_DISK, text=True, check=True
-    )
+    library, mark = scratch() / "slow_disk.so", f'-DMARK="{scratch() / "delayed"}"'
+    command = ["gcc", "-shared", "-fPIC", mark, "-xc", "-", "-o", library]
+    subprocess.run(command, input=SLOW_DISK, text=True, check=True)
     return ["env", f"LD_PRELOAD={library}"]
 
 
@@ -47,7 +48,10 @@ def pause_the_driver_of_kept_results(seconds: int, is_disk_slow: bool):
     Fleet(2, nodes_each=1, driver_disk_mib=400, node_prefix=prefix, store_mib=2048)
     refs = [draw(MIB) for _ in range(1000)]
     before = checksums(refs)
+    (scratch() / "delayed").unlink(missing_ok=True)
     pause_this_driver(seconds)
+    if is_disk_slow and seconds >= 30:  # The nodes spill once the driver has been declared dead.
+        assert (scratch() / "delayed").exists(), "no write was delayed"
     assert_unchanged(refs, before)
 
 
