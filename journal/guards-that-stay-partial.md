@@ -43,3 +43,5 @@ A command's listing is still not seen.
 **The first test of this was nearly empty.** Its script paused only once, so its last task usually ran before the damage. A copy of it then failed once in 17 runs. Two guesses at the cause were wrong, and printing the kernel's count in each task showed it.
 Mending that test exposed a bug. A repair between two tasks makes a new file, so a descriptor that the worker had kept still read the damage. Such a worker now ends.
 A second reader noted that a mapping with no descriptor is not seen (saved-72). The worker's own mapping of each data file looks the same in `/proc/self/maps`.
+The watch now tells its own addresses, so any other mapping of a replaced file ends the worker too. Ending it for every such mapping would end an actor whose library a cleaner has only removed.
+So the watch's own mapping is compared with the repaired file first, and the worker stays if they are equal.

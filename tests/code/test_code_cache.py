@@ -146,6 +146,32 @@ def test_a_task_does_not_read_a_damaged_file_that_its_worker_has_kept_open_acros
     assert driver.read() == "right", driver.output()
 
 
+READS_A_MAPPING = """
+def read():
+    import ctypes
+    if not hasattr(ctypes, "mapped"):
+        (mmap := ctypes.CDLL(None).mmap).restype = ctypes.c_void_p
+        with open(os.path.dirname(desk.__file__) + "/word.txt") as file:
+            ctypes.mapped = mmap(None, 5, 1, 2, file.fileno(), 0)
+    return [ctypes.string_at(ctypes.mapped, 5).decode(), os.getpid()]
+report(run(lambda: desk.FIRST) and run(read)); pause()
+report(run(read, max_retries=0))
+"""
+
+
+@pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "removed"])
+def test_a_repair_ends_a_worker_only_if_it_has_mapped_a_damaged_copy(site, is_damaged):
+    (node,) = site.add_nodes(cpus=1)
+    driver = start_job(site, "module", READS_A_MAPPING)
+    word, worker = driver.read()
+    assert word == "right"
+    [path] = (node.folder / "tenure.code").rglob("word.txt")
+    path.write_text("wrong") if is_damaged else path.unlink()
+    driver.go_on()
+    word, next_worker = driver.read()
+    assert (word, next_worker != worker) == ("right", is_damaged), driver.output()
+
+
 def test_a_task_does_not_count_if_another_process_has_read_a_large_files_bad_page(site):
     """The test reads a disk itself, as the process that brings the page back would."""
     (node,) = site.add_nodes(cpus=1)

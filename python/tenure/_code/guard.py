@@ -180,8 +180,8 @@ class Guard:
         return None
 
     def _open_and_replaced(self) -> set[str]:
-        """A repair makes a new file, so a descriptor that an earlier task has kept still reads the damage."""
-        paths = []
+        """A repair makes a new file, so an earlier task's descriptor or mapping still reads the damage."""
+        paths = [*_mapped_and_changed(range(*self.watch.own_addresses()))]
         for descriptor in os.listdir("/proc/self/fd"):
             with contextlib.suppress(OSError):  # It has been closed.
                 paths.append(os.readlink(f"/proc/self/fd/{descriptor}"))
@@ -205,6 +205,30 @@ class Guard:
         if copy is None or not os.path.isdir(path):
             raise ImportError(f"{path} is not a folder of a parcel")
         return _Finder(path, copy, lambda: self._keep_in_place([copy]))
+
+
+def _mapped_and_changed(own_addresses: range) -> set[str]:
+    """The replaced files that a task has mapped, unless the watch's own mapping shows that one is intact.
+
+    So a cleaner that removes a loaded library does not end an actor.
+    """
+    mapped, intact = set(), set()
+    with open("/proc/self/maps", errors="surrogateescape") as lines:
+        for line in (it for it in lines.read().splitlines() if it.endswith(_DELETED)):
+            start, path = int(line.partition("-")[0], 16), line.split(maxsplit=5)[5]
+            if start not in own_addresses:
+                mapped.add(path)
+            elif _has_contents_of(path.removesuffix(_DELETED), start):
+                intact.add(path)
+    return mapped - intact
+
+
+def _has_contents_of(path: str, address: int) -> bool:
+    """Reading the address directly would crash the worker if the mapped file has been truncated."""
+    with contextlib.suppress(OSError), open(path, "rb") as file, open("/proc/self/mem", "rb", 0) as memory:
+        contents = file.read()
+        return os.pread(memory.fileno(), len(contents), address) == contents
+    return False
 
 
 def _describe_change(name: str) -> str:

@@ -94,6 +94,12 @@ impl NativeFiles {
         texts(mem::replace(&mut begin().read, is_wanted.then(BTreeSet::new)).unwrap_or_default())
     }
 
+    /// Whether `note_reads` would return anything.
+    #[staticmethod]
+    fn has_reads() -> bool {
+        WATCH.lock().read.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
     /// Starts or stops noting the files that are opened for writing. Returns those noted so far.
     #[staticmethod]
     fn note_writes(is_wanted: bool) -> Vec<OsString> {

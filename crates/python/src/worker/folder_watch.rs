@@ -67,6 +67,11 @@ impl FolderWatch {
         self.resident.lock().add(&path).unwrap_or(true)
     }
 
+    /// The range of addresses in which this watch maps files. Any other mapping of them is a task's.
+    fn own_addresses(&self) -> (usize, usize) {
+        self.resident.lock().addresses()
+    }
+
     /// From now on, `on_change` is called around every task.
     fn check_always(&self) {
         self.is_incomplete.store(true, Ordering::Relaxed);

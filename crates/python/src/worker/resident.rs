@@ -59,6 +59,11 @@ impl ResidentFiles {
         Ok(false)
     }
 
+    /// The first address of these mappings, and the one after the last.
+    pub fn addresses(&self) -> (usize, usize) {
+        (self.start, self.start + self.room_bytes)
+    }
+
     /// If any page has left the cache, it forgets all its files, and returns their names.
     pub fn take_if_any_has_left(&mut self) -> BTreeSet<OsString> {
         if !mem::take(&mut self.has_moved) && (self.used_bytes == 0 || self.is_whole().unwrap_or(false)) {
