@@ -98,8 +98,9 @@ TRUNCATIONS = {
     "ctypes": "ctypes.CDLL(None).truncate(os.environb[b'REPORT'], 0)",
     "syscall": "ctypes.CDLL(None).syscall({'x86_64': 76}.get(os.uname()[4], 45), os.environb[b'REPORT'], 0)",
     "command": "os.system('truncate -s 0 \"$REPORT\"')",
+    "script": "os.system('truncate -s 0 $(printenv REPORT)')",
 }
-OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[command]": "known-6"}
+OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[script]": "known-6"}
 
 
 @pytest.mark.parametrize("way", [*TRUNCATIONS, "trade-journal"])
