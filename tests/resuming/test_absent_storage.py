@@ -200,3 +200,20 @@ def test_control_every_field_and_line_of_the_first_history_is_shown(desk, tmp_pa
         (file,) = sample.glob(f"logs/{job}/*")
         shown = json.loads(command("logs", f"--job={job}", "--json").stdout)["lines"]
         assert shown == [json.loads(it) for it in file.read_text().splitlines()]
+
+
+def test_a_cluster_that_falls_silent_during_a_resume_is_not_taken_for_a_fault_of_the_run(night):
+    night.write("""
+        from tenure._resume.launch import Launch
+        def fall_silent(self):
+            Launch._check_a_worker = check
+            raise tenure.exceptions.ClusterConnectionError("The head does not answer.")
+        check, Launch._check_a_worker = Launch._check_a_worker, fall_silent
+        try:
+            init()
+        except tenure.exceptions.ClusterConnectionError:
+            print("again", end=" ")
+            init()
+        print(tenure.get(tenure.checkpoint("a", square.remote, 3)), tenure.get_runtime_context().loaded)
+    """)
+    assert [night.succeed(), night.succeed()] == ["9 0", "again 9 1"]

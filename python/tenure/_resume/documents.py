@@ -20,16 +20,23 @@ def encode(path: str, fields: object) -> bytes:
 
 
 def read(storage: Storage, path: str) -> Any:
-    first_line, _, body = storage.read(path).partition(b"\n")
+    first_line, _, body = (data := storage.read(path)).partition(b"\n")
     version = first_line.partition(b" ")[2].partition(b" ")[0]
     if first_line != _first_line(version, path, body):
-        raise DamagedError(f"{storage.address}/{path} is damaged")
+        raise DamagedError(f"{storage.address}/{path} is damaged{_cause_of_damage(path, data)}")
     if int(version) > VERSION:
         raise ResumeError(
             f"The run at {storage.address} has format {int(version)}, and this release of tenure reads "
             f"formats up to {VERSION}. Upgrade tenure."
         )
     return json.loads(body)
+
+
+def _cause_of_damage(path: str, data: bytes) -> str:
+    lines = [line for it in data.splitlines() if (line := it.strip())]
+    if len(lines) == 2 and lines[0] == _first_line(b"".join(lines[0].split()[1:2]), path, lines[1] + b"\n"):
+        return " (a copy in text mode or an editor has changed its line ends; copy the run byte for byte)"
+    return ""
 
 
 def write(storage: Storage, path: str, fields: object) -> None:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from tenure._resume import documents, processes
 from tenure._resume.documents import DamagedError
 from tenure._storage import Storage
-from tenure.exceptions import ResumeError
+from tenure.exceptions import ClusterConnectionError, ResumeError
 
 LEASE_S = 10.0
 """A driver that has not renewed its lease for this long is taken to be dead."""
@@ -190,6 +190,8 @@ class Run:
             yield
         except DamagedError as error:
             raise ResumeError(f"Cannot {action} the run: {error}. {self.how_to_start_afresh()}") from None
+        except ClusterConnectionError:  # It is an `OSError`, but the storage is not at fault.
+            raise
         except OSError as error:
             raise ResumeError(f"Cannot {action} the run at {self.storage.address}: {error}") from error
 
