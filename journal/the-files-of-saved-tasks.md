@@ -60,3 +60,39 @@ A job with an exit handler that only tidies up now pays for that in a relaunch a
 What is left of nights-51 and nights-52 is what a command or a database does. Two ways to see a command's files were rejected by reasoning.
 `ptrace` breaks debuggers and sanitizers in the command. A seccomp listener would make every `open` of every command wait for the fork server, and fail with `EINTR` as in remains-6.
 Comparing each SQLite table's last row was rejected too. A wrong finding there runs the inserts again, and so doubles them.
+
+## The last pass, with the format frozen
+
+Each row was first sorted into what a small rule mends, what has a proof, and what stays a bug. Every new case was seen to fail first, except those that guard against a needless recomputation.
+
+| Part of a row | Outcome |
+|---|---|
+| nights-51: a plain task reads a file that a later name rewrites | Right. In a job with a run, plain tasks and actors report the files that they read, and that counts as the script's reading. |
+| nights-52: a worker has cached an input for a plain task | Right. Such a file counts as read by the next checkpoint that the worker works for, and by any earlier one that follows. |
+| nights-51, nights-52 and known-6: a command names its file by `$VARIABLE` | Right. A command's variables are expanded before its words are taken for paths. |
+| nights-51: the script empties an SQLite file | Right if no row is left, since no insert can then be doubled. This is a narrow rule. It misses a file with a second table, and one in WAL mode, whose time does not show a task's write. A count for each table would do, and needs a new format. |
+| nights-51 and nights-52: rows in a server | No runtime could do better. A second reader accepted [the proof](second-readings-for-0.3.md). |
+| resume-42: a function sets a file's mode, owner or time | Right. Those audit events are now a change. |
+| A command's other files (known-6, callers-8, nights-51, nights-52) | They stay bugs. A runtime that traced its commands would see them, so there is no proof. Judging a command's patterns by their text was rejected by reasoning: `cd /data && ls *.csv` would raise for the driver's own files. |
+| resume-52 | It stays a bug. Replaying the lines would be right, so there is no proof. Calling the function again would repeat the downloads and inserts of any script whose log is opened with `"w"`, and have all later names computed again. That is worse than a report which lacks lines. |
+| nights-54 | Its patch skips a function that has written a file, which rule 1 forbids. It was not run. |
+
+From reading, a cached input is still missed if the worker cached it for a later name, or for one that was never saved. Reporting each name's inputs for every earlier name would mend the first, and is quadratic if tasks run in reverse order.
+
+**Wrong guesses.** The first version counted a plain task's SQLite file as an input, since the hook that tells databases apart came only with the first checkpoint. A relaunch then doubled the rows of saved tasks.
+`a_plain_task_reads_the_database_of_saved_tasks` failed for that before it was mended.
+The rule for an emptied database first went by the file's change time, which a copy of the run's folder renews. The sample of version 4, whose task only makes a table, failed for that. It now goes by the time of modification.
+
+**The cost** falls only on jobs with a run. These are seconds for 30,000 plain tasks on three workers, the first and the second time in one job, in single runs.
+
+| | No run | With a run |
+|---|---|---|
+| Empty tasks | 0.33 and 0.17 | 0.43 and 0.21 |
+| Tasks that read one small file | 0.40 and 0.30 | 0.60 and 0.66 |
+
+A plain task that reads a file which is newer than the run, and which its worker has not reported, also waits for one answer of the driver's.
+
+### Variants of the stored files
+
+A claim, a claim with its copy, a segment and a lease were each rewritten in ten ways, as editors and copies in text mode do. None gave a wrong value or a crash. A copy or a lost lease made no difference.
+With no copy, the six changes to line ends and spaces gave only "is damaged", and the advice to prune the run. That message now names the cause. The files are still refused, since such a copy changes the pickles too.

@@ -1,5 +1,8 @@
 """Ordinary nightly scripts, whose second launch must print what an unbroken run does. `DAY` differs by launch."""
 
+import socketserver
+import threading
+
 import pytest
 
 from support.scenes.nights import REFUSED, answer
@@ -36,6 +39,59 @@ name("tidy", tenure.remote(FILE.unlink).remote)
 sqlite3.connect(FILE).executescript("drop table if exists t; create table t(amount)")
 name("book", tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)"))).remote)
 print(sqlite3.connect(FILE).execute("select sum(amount) from t").fetchone())
+""",
+    "the_script_deletes_rows_in_a_write_ahead_log": """
+database = sqlite3.connect(FILE)
+database.executescript("pragma journal_mode=wal; create table if not exists t(a); delete from t")
+book = tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)")))
+[name(it, book.remote) for it in "ab"]
+print(database.execute("select sum(a) from t").fetchone())
+""",
+    "the_script_drops_one_table_of_two": """
+database = sqlite3.connect(FILE)
+database.executescript("create table if not exists desks as select 1; drop table if exists t; create table t(a)")
+name("book", tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)"))).remote)
+print(database.execute("select sum(a) from t").fetchone())
+""",
+    "the_script_drops_another_table": """
+database = sqlite3.connect(FILE)
+database.executescript("create table if not exists t(a); drop table if exists day; create table day(a)")
+name("book", tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)"))).remote)
+print(database.execute("select sum(a) from t").fetchone())
+""",
+    "a_plain_task_reads_the_database_of_saved_tasks": """
+sqlite3.connect(FILE).executescript("create table if not exists t(a); create table if not exists runs(a)")
+sqlite3.connect(FILE).executescript("insert into runs values(1)")
+total = tenure.remote(lambda: sqlite3.connect(FILE).execute("select sum(a) from t").fetchone())
+tenure.get([total.remote() for _ in range(20)])
+name("first", square.remote, 2)
+name("book", tenure.remote(lambda: bool(sqlite3.connect(FILE).executescript("insert into t values(5)"))).remote)
+print(tenure.get(total.remote()))
+""",
+    "a_later_task_overwrites_what_a_plain_task_reads": """
+print([(name(it, write.remote, it), tenure.get(read.remote()))[1] for it in "ab"])
+""",
+    "a_later_task_overwrites_what_a_plain_task_reads_natively": """
+import pyarrow
+read = tenure.remote(lambda: pyarrow.OSFile(str(FILE)).read())
+tenure.get([tenure.remote(lambda: pyarrow.__name__).remote() for _ in range(20)])
+print([(name(it, write.remote, it), tenure.get(read.remote()))[1] for it in "ab"])
+""",
+    "a_command_reads_an_input_by_a_variable": """
+import subprocess
+FILE.write_text(DAY)
+print(name("read", tenure.remote(lambda: subprocess.getoutput('cat "$RUN-out/file"')).remote) == DAY)
+""",
+    "a_command_reads_an_input_that_it_does_not_name": """
+import subprocess
+FILE.write_text(DAY)
+print(name("read", tenure.remote(lambda: subprocess.getoutput(f"cat {OUT}/*")).remote) == DAY)
+""",
+    "a_function_sets_a_files_mode": """
+FILE.write_text("report")
+FILE.chmod(0o600)
+name("publish", lambda: tenure.put(FILE.chmod(0o644)))
+print(oct(FILE.stat().st_mode))
 """,
     "a_plain_task_that_nobody_waits_for_rewrites_an_input": """
 written = tenure.remote(lambda day: time.sleep(0.5) or FILE.write_text(day)).remote(DAY)
@@ -238,16 +294,17 @@ print([name(f"shock {it}", shocked, base, it) for it in (0, 1)], trace.count("sq
 OPEN_CASES = {
     f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
     for case, bug in [
-        ("the_script_drops_a_table", "nights-51"),
+        ("the_script_drops_one_table_of_two", "nights-51"),
+        ("the_script_deletes_rows_in_a_write_ahead_log", "nights-51"),
         ("a_function_logs_a_request_to_a_report", "resume-52"),
         ("a_task_only_reads_a_named_actor", "resume-55"),
-        ("a_worker_keeps_an_input", "nights-52"),
+        ("a_command_reads_an_input_that_it_does_not_name", "nights-52"),
         ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
         ("a_function_inserts_rows", "nights-54"),
         ("the_script_has_a_temporary_folder", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
     ]
-}
+} | {"test_a_server_has_the_row_of_a_saved_task_once[clears]": "nights-51"}
 
 
 @pytest.mark.parametrize("case", NIGHTS)
@@ -257,6 +314,58 @@ def test_a_relaunch_prints_what_an_unbroken_run_does(night, case):
     if "False" in unbroken:  # A failed assertion would count as the open bug.
         raise ValueError("The first launch is wrong.")
     assert answer(night, DAY="Tue", DESPITE="__main__.BEGAN") == unbroken
+
+
+@pytest.mark.parametrize("prepare", ["checks", "clears"])
+def test_a_server_has_the_row_of_a_saved_task_once(night, prepare):
+    """The runtime sees the same in both cases, and only one needs the task to run again."""
+    rows = []
+
+    class Book(socketserver.StreamRequestHandler):
+        def handle(self):
+            request = self.rfile.readline().strip()
+            if request == b"book":
+                rows.append(5)
+            elif prepare == "clears":
+                rows.clear()
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Book) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        night.write(f"""{START}
+import socket
+def call(request):
+    with socket.create_connection({server.server_address}) as connection:
+        connection.sendall(request)
+        return connection.recv(1)
+call(b"prepare\\n")
+name("book", tenure.remote(call).remote, b"book\\n")
+""")
+        try:
+            night.succeed(), night.succeed()
+        finally:
+            server.shutdown()
+    assert rows == [5]
+
+
+def test_a_plain_tasks_read_of_an_earlier_launchs_file_keeps_a_later_name_from_replacing_it(night):
+    night.write(
+        START
+        + "print([(name(it, write.remote, it), DAY[1:] and tenure.get(read.remote()))[1] for it in DAY])"
+    )
+    night.succeed(DAY="a")
+    assert [night.succeed(DAY="ab"), night.succeed(DAY="ab")] == ["['a', 'b']"] * 2
+
+
+def test_names_are_kept_if_plain_tasks_read_an_input_that_has_the_same_contents(night):
+    night.write(
+        START
+        + """
+FILE.write_text("rates")
+tenure.get([read.remote() for _ in range(20)])
+print([name(str(it), square.remote, it) for it in range(4)], tenure.get_runtime_context().loaded)
+"""
+    )
+    assert [night.succeed(), night.succeed()] == ["[0, 1, 4, 9] 0", "[0, 1, 4, 9] 4"]
 
 
 def test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it(night):

@@ -49,6 +49,8 @@ class Setup(NamedTuple):
     namespace: str | None = None
     optimize: int = sys.flags.optimize
     """How often the driver was given `-O`, which turns assertions off."""
+    has_a_run: bool = False
+    """Whether it saves checkpoints."""
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":

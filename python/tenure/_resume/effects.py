@@ -31,6 +31,7 @@ _TARGETS = {"os.rename": 1, "os.symlink": 1, "os.link": 1, "os.truncate": 0}
 """The events that give a path new contents, each with the position of that path."""
 _PLACES = {"os.mkdir": 2, "os.remove": 1, "os.rename": 2, "os.rmdir": 1}
 """The events that make or take away their first path, each with the position of its folder's descriptor."""
+_OF_STATUS = "os.chmod", "os.chown", "os.removexattr", "os.setxattr", "os.utime"
 _COMMANDS = "os.system", "subprocess.Popen", "os.posix_spawn", "os.fork", "os.forkpty"
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
 _CONNECT = "sqlite3.connect"
@@ -170,7 +171,7 @@ class Effects:
             return self._note_database(os.path.realpath(os.fsdecode(args[0])))
         is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
         self._has_files = True
-        self._has_others |= not is_replacing and event not in _PLACES
+        self._has_others |= not is_replacing and event not in (*_PLACES, *_OF_STATUS)
         self._has_run_a_command |= event in _COMMANDS
         if event in _PLACES:
             folder = args[_PLACES[event]]
@@ -236,7 +237,7 @@ def report_native_reads() -> None:
 
 @functools.cache
 def _add_hooks() -> None:
-    add_audit_hook(["open", *_TARGETS | _PLACES, *_COMMANDS, *_SENDS, _CONNECT], _on_event)
+    add_audit_hook(["open", *_TARGETS | _PLACES, *_OF_STATUS, *_COMMANDS, *_SENDS, _CONNECT], _on_event)
     add_audit_hook(
         ["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching or _on_read else None
     )

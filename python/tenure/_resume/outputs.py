@@ -6,8 +6,8 @@ actor, in a child that had yet to finish, or in a worker that has not done its e
 
 A file that several names have written is as the last of those left it, and that one may have been lost before
 it could report. Such a file counts as lost only if it is missing, lacks what was appended, or has been
-rewritten by this launch before its first name came up. But if the script has read it, the name that had then
-written it last must find it as it left it.
+rewritten by this launch before its first name came up. But if the script or a plain task has read it, the
+name that had then written it last must find it as it left it.
 
 The same goes for an input that the script or a plain task has written. **A value does not stand if this
 launch has given other contents to a file that its own launch wrote and its tasks read.**
@@ -21,6 +21,7 @@ import re
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from tenure._api import runs
@@ -58,6 +59,7 @@ class Outputs:
         """By file, the names that have last written it, unless the script has read it since."""
         self._shared: dict[str, bool] = {}
         """Whether each is kept. That is decided once, since this launch's tasks go on to write it."""
+        self._databases_seen = set[str]()
 
     @contextlib.contextmanager
     def working_for(self, name: str) -> Iterator[None]:
@@ -72,7 +74,7 @@ class Outputs:
     def note(self, number: int, files: list[tuple[str, str | None, Any]], others: list[str]) -> runs.Answer:
         """A file that the driver cannot see is some node's own, and is not expected to last.
 
-        The answer has the start of this launch, since a task need not report that it has read an older file.
+        The answer has a time, and a task need not report that it has read an older file.
         """
         seen: Files = {it: None for it in others if it != runs.ELSEWHERE}
         effects.report_native_reads()
@@ -84,6 +86,8 @@ class Outputs:
                 if state is None or state.kind != READ:
                     self._written[key] = seen[key] = state
                     self._note_writer(key, state, self._names[number])
+                elif not number:
+                    self._note_read(path)
                 elif key not in self._written and self._is_new(path):
                     # `reruns` answers for the files that names have written.
                     seen[_READ_PREFIX + key] = _with_checksum(path, state)
@@ -93,7 +97,14 @@ class Outputs:
             ):
                 self.writers.update(self._names[number])
             add_outputs(self._new, dict.fromkeys(self._names[number] if seen else (), seen))
-        return self._began, self._folder.address, _receipts_of(self._folder.path)
+        return self._first_write_s, self._folder.address, _receipts_of(self._folder.path)
+
+    @functools.cached_property
+    def _first_write_s(self) -> float:
+        """The start of this launch, or the time of the oldest file that a name's tasks have written."""
+        states = (it for files in list(self._index.outputs.values()) for it in files.values())
+        times = (it.modified_ns / 1e9 - 1 for it in states if it and it.kind in (WRITTEN, UPDATED))
+        return min([self._began, *times])
 
     def note_places(self, name: str, paths: set[str]) -> None:
         """The name's function has only written files, made these folders, and removed these paths."""
@@ -191,10 +202,20 @@ class Outputs:
     def _is_kept(self, key: str, state: FileState) -> bool:
         if key not in self._shared:
             path, records = with_root(key, self._root), [*self._records[key].values()]
+            if state.kind == CONTAINER and key not in self._written and self._is_emptied(path):
+                self._shared[key] = False
+                return False
             if all(it == state for _, it in records):
                 return state.is_kept_at(path)
             self._shared[key] = self._is_shared_kept(key, path, records)
         return self._shared[key]
+
+    def _is_emptied(self, path: str) -> bool:
+        """Whether this launch has left a database with no rows. Running its tasks again then doubles none."""
+        if path in self._databases_seen or not os.path.isfile(path):
+            return False
+        self._databases_seen.add(path)
+        return os.path.getmtime(path) >= self._began and _has_no_rows(path)
 
     def _is_shared_kept(self, key: str, path: str, records: list[tuple[bool, FileState | None]]) -> bool:
         if (True, None) in records and not os.path.lexists(path):
@@ -228,6 +249,21 @@ def name_of(saved: list[Found]) -> str:
 def _receipts_of(launch: str) -> str:
     """They are empty files among the values, and so are deleted with those."""
     return f"{launch}/values"
+
+
+def _has_no_rows(path: str) -> bool:
+    import sqlite3
+
+    with (
+        contextlib.suppress(sqlite3.Error),
+        contextlib.closing(
+            sqlite3.connect(f"{Path(path).as_uri()}?mode=ro", uri=True, timeout=1)
+        ) as database,
+    ):
+        tables = database.execute("select name from sqlite_master where type = 'table'").fetchall()
+        names = (it.replace('"', '""') for (it,) in tables if not it.startswith("sqlite_"))
+        return not any(database.execute(f'select 1 from "{it}" limit 1').fetchone() for it in names)
+    return False
 
 
 def _with_checksum(path: str, state: FileState) -> FileState:
