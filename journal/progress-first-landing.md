@@ -1,6 +1,6 @@
 # The first landing of the round of fixes
 
-This was the state at 0da81b0d, which CI refused for a race between imports. [Today's state](progress.md) replaces it.
+This was the state at 0da81b0d, which CI refused for a race between imports. [The latest state](progress.md) replaces it.
 
 ## Where the issues stand
 
