@@ -92,3 +92,19 @@ SymPy and networkx were last tried on e64260da.
 
 The nightly job's times have Numba's cache filled. Ray took 35.8 s with an empty one. It raised unchanged because a worker skipped a memo's calls if only that memo's package was loaded.
 With a trial fix of that, it ran unchanged and right in 12.3 s. The fix that was kept, 890e3bd6, came later, and was not measured here.
+
+## At the end of the round
+
+Each figure is one run on bb969560, on a busy machine. Ray was not run again, so the goal for times is unmeasured.
+
+| Check | Result |
+|---|---|
+| The issue's 30 cases, unchanged | 24 run. |
+| The same after one `tenure adopt --write` | 28 run. SymPy and networkx need [a person to add the line](adopt.md#what-the-driver-has-filled), and then run. |
+| The nightly job | It is right unchanged in 25 to 40 s, and after `adopt` in 11.4 s. A plain loop took 17.3 s. |
+| The 37 programs about state | 28 are right, and 9 raise and are right with their remedy. |
+| The 31 programs about memos | 11 are right, and 20 raise. |
+| The fork oracle, with 20,004 calls for each seed | No call differed silently with seed 8401 (on 17f5ee15) or 8402. 630 and 642 raised. |
+
+Every test had used one version of QuantLib. With 1.34 to 1.42 each call failed, since those cannot list a calendar's added holidays. Older ones cannot read two flags, so tenure took them for another library, and their evaluation date did not travel.
+Both are mended, but for state-82. The other libraries whose options travel were not tried in old versions, and an unreadable option hides all of a library's in the same way.
