@@ -80,3 +80,16 @@ def test_a_task_has_the_callers_default_of_a_struct(check):
 
 def test_control_a_task_has_the_callers_default_of_a_dataclass(check):
     check(USE_OF_A_DEFAULT, runs=RUNS.format(header="@dataclasses.dataclass\n    class Run:"))
+
+
+def test_the_error_for_an_object_whose_class_has_no_module_is_pickles(script):
+    """SWIG's pointers have none in QuantLib 1.34 to 1.40."""
+    program = script("""
+        import tenure
+        def refuse(_): raise TypeError("cannot pickle a pointer")
+        exec("Pointer = type('Pointer', (), {'__reduce__': refuse})", namespace := {"refuse": refuse})
+        assert not hasattr(namespace["Pointer"], "__module__")
+        tenure.put([namespace["Pointer"]()])
+        """)
+    assert program.exit_code() == 1 and "cannot pickle a pointer" in program.stderr
+    assert "AttributeError" not in program.stderr

@@ -31,7 +31,7 @@ def script_globals() -> dict[str, Any]:
 
 
 def may_be_sentinel(kind: Any) -> bool:
-    is_by_name = kind.__module__ == "__main__" and type(kind.__reduce__) is FunctionType
+    is_by_name = getattr(kind, "__module__", "") == "__main__" and type(kind.__reduce__) is FunctionType
     is_plain = is_by_name and kind.__base__ is object and kind.__reduce_ex__ is object.__reduce_ex__
     return is_plain and kind not in REGISTERED
 

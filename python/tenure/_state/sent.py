@@ -187,5 +187,7 @@ def _is_at_its_own_name(place: Place, value: object) -> bool:
 def _is_code(value: object) -> bool:
     is_descriptor = hasattr(type(value), "__get__")
     return (
-        references.is_definition(value) or is_descriptor or type(value).__module__ in ("__future__", "typing")
+        references.is_definition(value)
+        or is_descriptor
+        or getattr(type(value), "__module__", "") in ("__future__", "typing")
     )

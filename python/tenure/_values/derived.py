@@ -51,7 +51,9 @@ def base_of(kind: type) -> Any:
         return None
     if not is_jobs(kind):
         return kind if _is_frame(kind) else None
-    libraries = [it for it in kind.__mro__[:-1] if not is_jobs(it) and it.__module__ not in _MIXINS]
+    libraries = [
+        it for it in kind.__mro__[:-1] if not is_jobs(it) and getattr(it, "__module__", "") not in _MIXINS
+    ]
     pickling = (it for it in libraries if it in _FILLERS or not PICKLING_METHODS.isdisjoint(vars(it)))
     base = next(pickling, None)
     return None if base in (*_FILLERS, *_VALUES) and base is not libraries[0] else base

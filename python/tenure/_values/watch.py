@@ -265,7 +265,10 @@ def _shows_its_parts(kind: type) -> bool:
     """Whether its instances have no parts but their items, their slots and their `__dict__`."""
     if any(type(vars(it).get("__dict__")) is property for it in kind.__mro__):
         return False
-    return all(it in _BASES or it.__module__ in _PLAIN_MODULES or reach.is_jobs(it) for it in kind.__mro__)
+    return all(
+        it in _BASES or getattr(it, "__module__", "") in _PLAIN_MODULES or reach.is_jobs(it)
+        for it in kind.__mro__
+    )
 
 
 def _has_hooks(kind: type) -> bool:

@@ -102,7 +102,7 @@ def _goes_by_name(member: enum.Enum) -> bool:
     """Its value is a variable of its own, or an object that the class's piece must not need another for."""
     kind = type(member)
     is_named = type(member._value_) not in ATOMS and kind.__members__.get(member._name_) is member
-    return classes.is_made_of_attributes(kind) or (is_named and kind.__module__ == "__main__")
+    return classes.is_made_of_attributes(kind) or (is_named and getattr(kind, "__module__", "") == "__main__")
 
 
 class Mentions(NamedTuple):
@@ -228,5 +228,5 @@ def _has_identity(obj: object) -> bool:
     kind = type(obj)
     if issubclass(kind, _WITHOUT_IDENTITY):
         return False
-    may_be_immutable = str(kind.__module__).partition(".")[0] in _WITH_IMMUTABLE_VALUES
+    may_be_immutable = str(getattr(kind, "__module__", "")).partition(".")[0] in _WITH_IMMUTABLE_VALUES
     return not may_be_immutable or kind.__hash__ in (None, object.__hash__)  # A mock must not be asked.

@@ -375,7 +375,7 @@ def confirm(changes: Iterable[Change], functions: Callable[[], Iterable[Function
 def _is_iterator(value: object) -> bool:
     kind = type(value)
     return kind is GeneratorType or (
-        kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__next__")
+        reach.package_of(kind) in ("builtins", "itertools") and hasattr(kind, "__next__")
     )
 
 
