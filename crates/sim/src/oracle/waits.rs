@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use std::rc::Rc;
+
 use tenure_core::timing::PRESUME_LOST_AFTER;
 use tenure_core::{Failure, Got, OwnerId, RequestId, ResultId, Time};
 
@@ -18,6 +20,12 @@ impl Oracle {
             || self.may_seem_outlawed(owner, reader, env)
             || self.may_seem_suspended(owner, reader, env)
             || self.may_give_up(reader, owner, env);
+        // A twin is ready once its original has ended, and its own first run may be a rebuild.
+        let has_ended =
+            |it: &Rc<Call>| it.attempts.borrow().runs.iter().any(|run| run.has_finished || run.has_failed);
+        if self.with_originals(result).skip(1).filter_map(|it| self.call(it)).any(has_ended) {
+            return;
+        }
         let Some(call) = self.call(result).filter(|call| call.runs.get() == 0 && !has_lost_owner) else {
             return;
         };
