@@ -11,7 +11,7 @@ for program in sh sleep mkdir chown; do ln -s busybox base/usr/bin/$program; don
 tar -C /usr -c --exclude=test --exclude='config-3*' "lib/$python" share/python-wheels | tar -C base/usr -x
 {
     ldd "/usr/bin/$python" "/usr/lib/$python"/lib-dynload/*.so | grep -oE '\s/\S+'
-    ls /usr/lib/x86_64-linux-gnu/lib{gcc_s.so.1,dl.so.2,pthread.so.0}
+    ls /usr/lib/x86_64-linux-gnu/lib{gcc_s.so.1,dl.so.2,pthread.so.0,rt.so.1}
 } | sort -u | while read -r library; do install -D "$(realpath "$library")" "base/usr${library#/usr}"; done
 echo 'root:x:0:0::/:/bin/sh' >base/etc/passwd
 printf 'FROM scratch\nCOPY base /\nENV PATH=/usr/bin PIP_NO_INDEX=1 PIP_DISABLE_PIP_VERSION_CHECK=1\n' >Basefile
