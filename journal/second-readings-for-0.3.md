@@ -37,3 +37,20 @@ The runtime sees the same code and bytes in both. A is right only if the task ru
 | Read the statements that the script sends. | That could catch a plain `DELETE` for known protocols, but not this script. |
 
 So no runtime is right for every server. The proof does not show that none could notice a plain `DELETE`. It does not cover SQLite or local files, which stay bugs.
+
+## Three tests of a handle that was unpickled in a silence: accepted
+
+de5339a8 made a driver load such a handle's name again at each use. The reader of this section and the next is the one who ran the recorded check.
+
+- **`test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier` was wrong.** It demanded an `OwnerLostError` for ever from a live owner, where the contract gives `ObjectFreedError`. It now demands the latter, with the same fault and timing.
+- **The tests behind a cut and with a suspended owner are as strict as before.** Each now also accepts an `ObjectFreedError`, but only with words that are given to a handle which never had a hold. A result that was freed under a live handle has other words, and still fails both.
+- **One thing remains.** Those two still accept the old `OwnerLostError`, so only the first test would notice if record-51 came back.
+
+## The retries of a simulated method that ends its own actor: accepted
+
+e532f77b gives four retries, in place of unlimited ones, to a simulated method whose descendant kills or crashes.
+
+- **The old plan was wrong.** A method calls its own actor, and that new call crashes the process on its first run. The method is retried, and makes another new call. With unlimited retries and restarts no runtime can end that.
+- **The change draws no random number**, so each seed keeps its faults and its other steps. The oracle is unchanged.
+- **It is wider than it need be.** The limit also applies if the descendant that crashes is an ordinary task, or a call of another actor. Such plans could have ended, and no longer test unlimited retries. Methods with no such descendant still do.
+- Only seed 81000467 was traced to this cause. The other three are said to show the same endless retries.
