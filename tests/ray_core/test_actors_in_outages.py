@@ -1,6 +1,9 @@
 """Actors, their names and their callers go on while a head or a driver is away."""
 
+import asyncio
+import contextlib
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -11,6 +14,8 @@ from support.actors import Log, start
 from support.clusters import ON_MODEL
 from support.standbys import Site
 from support.tasks import get
+from tenure.exceptions import ActorUnavailableError
+from tenure.util.queue import Empty, Queue
 
 PAST_A_LEASE_S = 28
 
@@ -175,3 +180,40 @@ def call_through_a_cut(cut_s):
 @pytest.mark.parametrize("cut_s", [12, 0])
 def test_a_call_that_finishes_while_its_driver_is_cut_off_is_answered(sandboxed, cut_s):
     sandboxed(call_through_a_cut, cut_s)
+
+
+async def _get_within(trades, seconds):
+    return await asyncio.wait_for(trades.get_async(), seconds)
+
+
+@pytest.mark.parametrize("use", ["get", "get_async", "put", "cancel early", "cancel late"])
+def test_a_queue_loses_and_repeats_nothing_while_its_node_and_the_head_are_silent(cluster, use):
+    (node,) = cluster.start()
+    trades, taken = Queue(), []
+    trades.put_nowait_batch([0, 1] if use == "put" else [0, 1, 2])
+    calls = {
+        "get": lambda: taken.append(trades.get(timeout=20)),
+        "get_async": lambda: taken.append(asyncio.run(trades.get_async(timeout=20))),
+        "put": lambda: trades.put(2),
+    }
+    cluster.head.pause()
+    node.pause()
+    back = threading.Timer(12, node.resume)
+    back.start()
+    if use in calls:
+        _until_answered(calls[use])
+    else:
+        with pytest.raises(TimeoutError):
+            asyncio.run(_get_within(trades, 3 if use == "cancel early" else 10))
+    back.join()
+    cluster.head.resume()
+    with pytest.raises(Empty):
+        while True:
+            _until_answered(lambda: taken.append(trades.get(timeout=3)))
+    assert sorted(taken) == [0, 1, 2]
+
+
+def _until_answered(call):
+    while True:
+        with contextlib.suppress(ActorUnavailableError):
+            return call()

@@ -20,12 +20,13 @@ from tenure._inspection import reach
 from tenure._native import ObjectRef, unpickle
 from tenure._script_globals import arguments
 from tenure._values import private_memory
-from tenure.exceptions import ActorDiedError, TenureError
+from tenure.exceptions import ActorDiedError, ActorUnavailableError, TenureError
 
 T = TypeVar("T")
 
 _OFFER_LASTS_S = 1
 """If the reader that was told of an item has not come for it by then, another is told."""
+_READ_AGAIN_S = 0.1
 
 
 class Empty(queue.Empty):
@@ -46,7 +47,7 @@ class Queue(Generic[T]):
         self.actor: Any = remote(_Items).options(**options).remote(maxsize)
 
     def __len__(self) -> int:
-        return int(results.get(self.actor.size.remote()))
+        return int(_answer(self.actor.size.remote()))
 
     size = qsize = __len__
 
@@ -58,11 +59,11 @@ class Queue(Generic[T]):
 
     def put(self, item: T, block: bool = True, timeout: float | None = None) -> None:
         with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
-            _check_added(results.get(call))
+            _check_added(_answer(call))
 
     async def put_async(self, item: T, block: bool = True, timeout: float | None = None) -> None:
         with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
-            _check_added(await call)
+            _check_added(await _answer_async(call))
 
     def put_nowait(self, item: T) -> None:
         self.put(item, block=False)
@@ -70,19 +71,19 @@ class Queue(Generic[T]):
     def put_nowait_batch(self, items: Iterable[T]) -> None:
         """Adds all of them or none."""
         with self._call(self.actor.add, [*map(_packed, items)], 0) as call:
-            _check_added(results.get(call))
+            _check_added(_answer(call))
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
         for patience in _times_left(_patience(block, timeout)):
             with self._call(self.actor.take, 1, patience) as call:
-                if items := self._taken(results.get(call)):
+                if items := self._taken(_answer(call)):
                     break
         return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> T:
         for patience in _times_left(_patience(block, timeout)):
             with self._call(self.actor.take, 1, patience) as call:
-                if items := self._taken(await call):
+                if items := self._taken(await _answer_async(call)):
                     break
         return items[0]
 
@@ -94,7 +95,7 @@ class Queue(Generic[T]):
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, and is {num_items}.")
         with self._call(self.actor.take, num_items, 0) as call:
-            return self._taken(results.get(call))
+            return self._taken(_answer(call))
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor. Without `force`, this process's earlier calls first have that long to reach it."""
@@ -114,7 +115,9 @@ class Queue(Generic[T]):
         except BaseException:
             with contextlib.suppress(TenureError):  # The session may have ended.
                 self.actor.withdraw.remote(ticket)
-                self.actor.give_back.remote(call)
+                # The first call precedes this reader's later ones, but a long silence fails it.
+                self.actor.give_back.remote(call, ticket)
+                self.actor.give_back_unless_done.remote([call], ticket)
             raise
 
     @staticmethod
@@ -140,6 +143,30 @@ class _Packed:
                     self._data, [memoryview(it).toreadonly() for it in self._buffers], self._handles
                 )
         return unpickle(self._data, [*map(bytearray, self._buffers)], self._handles)
+
+
+def _answer(call: ObjectRef[T]) -> T:
+    """A pending call is read until it ends. The caller has no handle to it, and would make it again."""
+    while True:
+        with _unless_pending():
+            return results.get(call)
+        time.sleep(_READ_AGAIN_S)
+
+
+async def _answer_async(call: ObjectRef[T]) -> T:
+    while True:
+        with _unless_pending():
+            return await call
+        await asyncio.sleep(_READ_AGAIN_S)
+
+
+@contextlib.contextmanager
+def _unless_pending() -> Iterator[None]:
+    try:
+        yield
+    except ActorUnavailableError as error:
+        if "still pending" not in str(error):
+            raise
 
 
 def _packed(item: object) -> object:
@@ -170,6 +197,7 @@ class _Items:
         self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()
         self._wanted: set[bytes] = set()
         """The tickets of the calls that are waiting, and have not been withdrawn."""
+        self._given_back: set[bytes] = set()
         self._offers = deque[asyncio.Task[None]]()
         """One for each reader that has been told of an item, and has yet to come for it."""
 
@@ -205,7 +233,17 @@ class _Items:
             self._wanted.discard(ticket)
             self._changed.notify_all()
 
-    async def give_back(self, answer: list[object] | bool | None) -> None:
+    async def give_back(self, answer: list[object] | bool | None, ticket: bytes) -> None:
+        self._given_back.add(ticket)
+        await self._restore(answer)
+
+    async def give_back_unless_done(self, calls: list[ObjectRef[Any]], ticket: bytes) -> None:
+        if ticket in self._given_back:
+            return self._given_back.remove(ticket)
+        with contextlib.suppress(TenureError):  # The call has failed.
+            await self._restore(await calls[0])
+
+    async def _restore(self, answer: list[object] | bool | None) -> None:
         if isinstance(answer, list):
             self._items.extendleft(reversed(answer))
             await self._notify()
