@@ -104,7 +104,7 @@ Each figure is one run on bb969560, on a busy machine. Ray was not run again, so
 | The nightly job | It is right unchanged in 25 to 40 s, and after `adopt` in 11.4 s. A plain loop took 17.3 s. |
 | The 37 programs about state | 28 are right, and 9 raise and are right with their remedy. |
 | The 31 programs about memos | 11 are right, and 20 raise. |
-| The fork oracle, with 20,004 calls for each seed | No call differed silently with seed 8401 (on 17f5ee15) or 8402. 630 and 642 raised. |
+| The fork oracle, with 20,004 calls for each seed | No call differed silently with seed 8401 (on 17f5ee15), 8402, or 8403 (on 8ad64ba7). 630, 642 and 694 raised. |
 
 Every test had used one version of QuantLib. With 1.34 to 1.42 each call failed, since those cannot list a calendar's added holidays. Older ones cannot read two flags, so tenure took them for another library, and their evaluation date did not travel.
-Both are mended, but for state-82. The other libraries whose options travel were not tried in old versions, and an unreadable option hides all of a library's in the same way.
+Both are mended, but for state-82. One program had its options with NumPy 1.26, pandas 1.5 and 2.2, and scikit-learn 1.2 and 1.5.

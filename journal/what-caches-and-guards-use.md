@@ -96,6 +96,7 @@ No row left the list by a fix. Three became narrower.
 | known-25 | The standard streams, the recursion limit and the limit on an integer's digits are put back. So is a logger's change beside a memo, if no branch can skip it. | A change in code that a cache or a `local` flag may skip, and any other state inside a library. |
 | worker-74 | The search for finalizers enters a function's closure and defaults. | An object in a cycle, whose finalizer runs in a later task. A collection after each such task would cost tens of milliseconds, and would miss `weakref.finalize`. |
 
+The first version also put back the limit of a per-worker object's builder, and one behind a flag on `sys`, so later tasks raised `RecursionError`. Another tester found both. A flag that only a library's function keeps is still not seen.
 The streams were not made one more of the settings. A task that imports a module inside `redirect_stdout` would then have cost a worker.
 The guard's flow takes any parameter for any argument, so it may cost a worker that was not needed. That cost was not measured on a large code base.
 

@@ -54,7 +54,9 @@ def start_cluster(wheels, kernel):
     start("bash", HERE / "machine.sh", kernel)
     alone = ["--kubeconfig=kubeconfig", "--leader-elect=false", "--secure-port=0"]
     start("kube-scheduler", *alone)
-    start("kube-controller-manager", *alone, "--node-monitor-grace-period=5m", "--flex-volume-plugin-dir=flex")
+    start(
+        "kube-controller-manager", *alone, "--node-monitor-grace-period=5m", "--flex-volume-plugin-dir=flex"
+    )
     Path("Corefile").write_text(
         f". {{\nbind {HOST}\nkubernetes cluster.local {{\nkubeconfig kubeconfig test\n}}\n}}"
     )

@@ -14,6 +14,10 @@ ONCE = {
     "a local flag": "DONE, __tenure_local__ = [], ['DONE']\ndef prepare():\n if not DONE: DONE.append(change())",
     "a singleton": "DONE = None\ndef prepare():\n global DONE\n if DONE is None: DONE = [change()]\n return DONE",
     "a flag": "DONE = False\ndef prepare():\n global DONE\n if not DONE:\n  change()\n  DONE = True",
+    "a flag on a library": "def prepare():\n if not hasattr(sys, 'done'):\n  sys.done = change()",
+    "a flag that setattr sets": "def prepare(): hasattr(sys, 'done') or setattr(sys, 'done', change())",
+    "a cached property": "class Desk:\n @functools.cached_property\n def done(self): return [change()]\n"
+    "DESK = Desk()\ndef prepare(): return DESK.done",
     "a late import": "def prepare(): import late",
     "an import": "change()\ndef prepare(): pass",
 }
@@ -88,6 +92,20 @@ def test_a_limit_ends_with_its_task_on_the_fast_path_and_with_its_item(script):
             return found
         assert {*tenure.get([work.remote(it) for it in range(300)])} == {1000}
         assert {*tenure.get(work.map(range(300)))} == {1000}
+        """).succeed()
+
+
+@pytest.mark.parametrize("once", ["tenure.per_worker(Model)", "tenure.setup(Model)"])
+def test_the_limit_of_a_builder_or_a_set_up_is_there_for_every_task(script, once):
+    script(f"""
+        import sys, tenure
+        tenure.init(num_cpus=1)
+        class Model:
+            def __init__(self): sys.setrecursionlimit(2000)
+        task = tenure.remote(lambda model: Model and sys.getrecursionlimit())
+        assert tenure.get(task.remote(None)) == 1000
+        model = {once}
+        assert [tenure.get(task.remote(model)) for _ in range(3)] == [2000] * 3
         """).succeed()
 
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from types import CodeType
 from typing import Any
 
-from tenure._interpreter import bytecode
+from tenure._interpreter import bytecode, data_flow
 from tenure._native import Signs
 from tenure._state.surroundings import logs
 
@@ -36,7 +36,7 @@ def accept() -> None:
 
 
 def accept_changes_since(before: Values) -> None:
-    """An import or a set-up has made them."""
+    """An import, a set-up or a builder has made them."""
     now = read()
     for name in _differences(before, now):
         if name in _differences(before, _expected):
@@ -67,6 +67,15 @@ def may_change(code: CodeType, name: str) -> bool:
         return name in it.co_names if name in _LIMITS else bytecode.assigns_attribute(it, name)
 
     return any(map(does, bytecode.with_inner(code)))
+
+
+def may_run_once(code: CodeType, lasting: set[str]) -> bool:
+    """A flag that it keeps on a library's module or object lasts too, as a `local` one does."""
+    if logs.may_run_once(code, lasting) or "setattr" in code.co_names:
+        return True
+    if not (owners := data_flow.patched_by(code)):
+        return False
+    return bool(data_flow.words_tested_by(code) & data_flow.words_written_by(code) - {*owners, *_STREAMS})
 
 
 def undo(is_made_again: Callable[[str], bool]) -> str | None:
