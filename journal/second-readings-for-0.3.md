@@ -54,3 +54,12 @@ e532f77b gives four retries, in place of unlimited ones, to a simulated method w
 - **The change draws no random number**, so each seed keeps its faults and its other steps. The oracle is unchanged.
 - **It is wider than it need be.** The limit also applies if the descendant that crashes is an ordinary task, or a call of another actor. Such plans could have ended, and no longer test unlimited retries. Methods with no such descendant still do.
 - Only seed 81000467 was traced to this cause. The other three are said to show the same endless retries.
+
+## The order of a set (caller-71): refuted for the row
+
+The reader of this section is the one who timed the release. It read [the proof](what-caches-and-guards-use.md) and the row's two tests, and ran nothing.
+
+- **The row stays a bug.** Both of its tests pop from `set(range(8))`, and the proof itself grants that a runtime could copy that set's table and the place of its last `pop`.
+- **A true error is possible too.** The place of the last `pop` moves only if the caller has popped, and it moves in the worker only if the task pops. A runtime could raise when both have happened, and would never refuse a program that only loops.
+- **The proof does not hold for strings.** Their hashes differ only because the processes have different secrets. Under `tenure submit` both already have `PYTHONHASHSEED=0`, so the worker could have the caller's table.
+- **It holds for a loop over objects that are hashed by address,** on another machine. That narrower case could be listed as a limit.
