@@ -107,7 +107,7 @@ ledger-41 and ledger-42 are unchanged. A singleton's read could be traced in jus
 **The order of a set (caller-71).** Python defines `pop` as taking an arbitrary member, and gives a set no order. Take a module with a set of objects that are hashed by address, or of strings, whose hashes differ between processes.
 Program A's tasks count the members that pass a test. Program B's tasks make the same loop, with a native function that keeps the first. Both have the same set and the same steps, and only B's answer depends on the order.
 A worker cannot have the caller's order, since a set whose table is laid out for other hashes finds none of its members. To raise refuses A, and so every program that loops over a set.
-For small integers a runtime could do better, by copying the table and the place of the last `pop` through CPython's private layout. That is the row's own case, and its answer is one that Python allows a fork to give.
+For small integers a runtime could do better, by copying the table and the place of the last `pop` through CPython's private layout. That is the row's own case, so [the second reading](second-readings-for-0.3.md) refuted this proof, and the row stays.
 
 ## What was not done
 
