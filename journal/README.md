@@ -256,6 +256,7 @@ A page describes the code as it was when the page was written, and [the manual](
 
 | Page | Decision or finding |
 |---|---|
+| [the-manual-read-back](the-manual-read-back.md), [tests-that-went](tests-that-went.md) | A newcomer's reading of the manual, and what became of each test that has gone since b2aa64cc. |
 | [second-readings-for-0.3](second-readings-for-0.3.md) | The verdicts on the tests, judges and proofs that changed for 0.3.0. |
 | Second readings of [calls](review-of-actors-calls.md), [the core](review-of-the-core.md), [undoing](review-of-undoing.md), [the namespace](review-of-one-namespace.md), [draws](review-of-draws.md), [saved runs](review-of-saved-runs.md) and [workers' ends](review-of-ends-of-workers.md) | The changed tests, the proofs, and the attempts to break each mechanism. |
 | Readings of changed tests after [e24b8baa](review-of-changed-tests.md), [0da81b0d](second-review-of-changed-tests.md), [8cc904f1](third-review-of-changed-tests.md) and [9cc4dd78](second-reading-of-the-fourth-stage.md) | A second model's verdicts on the tests and judges that changed. |
