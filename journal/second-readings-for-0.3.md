@@ -63,3 +63,33 @@ The reader of this section is the one who timed the release. It read [the proof]
 - **A true error is possible too.** The place of the last `pop` moves only if the caller has popped, and it moves in the worker only if the task pops. A runtime could raise when both have happened, and would never refuse a program that only loops.
 - **The proof does not hold for strings.** Their hashes differ only because the processes have different secrets. Under `tenure submit` both already have `PYTHONHASHSEED=0`, so the worker could have the caller's table.
 - **It holds for a loop over objects that are hashed by address,** on another machine. That narrower case could be listed as a limit.
+
+## The check of waits for a twin: wrong before, and a little less strict now
+
+Commit 79176360 counts an original's run as its twin's. The reader did not replay its two seeds, 82000154 and 82000517.
+
+- **The old check was wrong.** A twin that takes its original's value has no run, a `wait` rightly returns it, and a later rebuild is its first run.
+- **That commit is not quite as strict.** It counts starts. If the original starts, its owner dies, and the twin must run itself, then a `wait` that returned the twin early is no longer reported.
+  The reader proposed to count an original's run only once it has finished or failed.
+
+## The last changes, on real processes
+
+A model that wrote none of the changes after 17f5ee15 ran programs of its own against them. It wrote the fixes of `imap`, the actor's class and the queue, so those have had no second reader.
+
+| Change | Find | Outcome |
+|---|---|---|
+| `imap` (c681f221), 17 programs beside the standard pool | A global that only the items' methods use had its later value, with no error: 6,502 in place of 132. | A list's or tuple's objects are now packed at the call, which also narrows ray-81. For another iterable it stays open as ray-83. |
+| Assigning to an actor's class (c5d6d6bd), 17 programs | `Desk.start = lambda: ...` raised. `mock.patch.object` of a method raised, and its clean-up then deleted the real method. | Only `%autoreload` is refused now. A lock that is assigned to the class still fails to pickle, as in a plain class. |
+| Streams and the recursion limit (95bb846b), 15 programs | The limit was put back after a `per_worker` builder, and beside a flag on `sys`, so later tasks raised `RecursionError`. | Its author mended both. |
+
+For ray-83, comparing all globals with those at the call was rejected on paper. It would miss changes in place, and would refuse items whose constructor counts in a global.
+
+### The queue
+
+The fault check found that a `Queue` lost items while its node and the head were silent. A read raised the provisional error and left its call pending, and a repeated `put` was added nine times.
+
+| Try | Outcome |
+|---|---|
+| Read a pending call again | Mends `get` and `put`. They now wait through a silence, even beyond their `timeout`. A read that was cancelled after 10 s still lost its item. |
+| Give `give_back` retries | A wrong guess. That call is not withdrawn. With no head it fails on its argument's provisional error. |
+| **Also pass the handle inside a list, in a second call** | Chosen. The actor reads it, and so waits. The first call stays, since only it keeps the item ahead of the reader's next `get`. |

@@ -88,6 +88,30 @@ with Pool(2) as pool:
     changed.set()
     print(list(values))
 """,
+    "a list's objects have the state of the iterator's start": """
+class Trade:
+    def value(self): return BASE
+def price(trade): return gated(0) + trade.value()
+BASE = 10
+with Pool(2) as pool:
+    values = pool.imap(price, [Trade() for _ in range(12)])
+    others = pool.imap(abs, [-1, threading.Lock(), -3])
+    BASE = 20
+    GATE.touch()
+    print(list(values), next(others))
+    attempt(next, others)
+""",
+    "a global that only an iterator's objects use is that of its start": """
+class Trade:
+    def value(self): return BASE
+def price(trade): return trade.value()
+BASE, changed = 10, threading.Event()
+with Pool(2) as pool:
+    values = pool.imap(price, (Trade() for _ in range(3) if changed.wait()))
+    BASE = 20
+    changed.set()
+    print(list(values))
+""",
     "join waits for what nobody has read": """
 pool = Pool(2)
 pool.imap(os.mkdir, (f"{GATE}{it}" for it in range(20)))
@@ -111,7 +135,10 @@ for processes in 1, 2:
 }
 
 _OUTLASTS = "test_a_program_prints_the_same[an iterator's objects outlast a change of its function's global]"
-OPEN_CASES = {_OUTLASTS: "ray-81"}
+_OF_OBJECTS = (
+    "test_a_program_prints_the_same[a global that only an iterator's objects use is that of its start]"
+)
+OPEN_CASES = {_OUTLASTS: "ray-81", _OF_OBJECTS: "ray-83"}
 EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called"}
 
 

@@ -89,7 +89,8 @@ def test_placement_groups_and_detached_actors_are_refused_with_a_remedy(script):
 
 def test_an_assignment_to_an_actors_class_reaches_its_instances(script):
     source = """
-        import pytest, tenure
+        import tenure
+        from unittest import mock
 
         @tenure.remote
         class Desk:
@@ -98,10 +99,12 @@ def test_an_assignment_to_an_actors_class_reaches_its_instances(script):
 
         for Desk.RATE in 2, 3:
             print(tenure.get(Desk.remote().rates.remote()))
-        with pytest.raises(AttributeError, match="before you make it remote"):
-            Desk.rates = lambda self: 4
+        Desk.start = lambda: Desk.remote()
+        with mock.patch.object(Desk, "rates", lambda self: 4):
+            print(tenure.get(Desk.start().rates.remote()))
+        print(tenure.get(Desk.start().rates.remote()))
     """
-    assert script(source).succeed() == "(2, 2)\n(3, 3)\n"
+    assert script(source).succeed() == "(2, 2)\n(3, 3)\n4\n(3, 3)\n"
 
 
 def test_a_task_knows_its_nodes_address_and_its_variables(cluster, script):

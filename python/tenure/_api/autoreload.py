@@ -6,6 +6,7 @@ It updates plain ones in place. Without this rule, `from rates import price` wou
 import inspect
 import sys
 import weakref
+from types import FrameType
 from typing import Any
 
 from tenure._inspection import reach
@@ -20,6 +21,10 @@ def add_rule() -> None:
     rules = getattr(sys.modules.get(_AUTORELOAD), "UPDATE_RULES", None)
     if rules is not None and (_are_remote, _update) not in rules:
         rules.append((_are_remote, _update))
+
+
+def is_running_in(frame: FrameType) -> bool:
+    return str(frame.f_globals.get("__name__")).startswith("IPython.extensions.")
 
 
 def _are_remote(old: object, new: object) -> bool:

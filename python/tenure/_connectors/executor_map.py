@@ -11,6 +11,7 @@ import operator
 import pickle
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import BuiltinFunctionType, FunctionType
 from typing import TYPE_CHECKING, Any
@@ -196,24 +197,37 @@ class Chunks:
         self._first = executor._pack(functools.partial(_call_on_pickled, function), function)
         self._first.hold(is_next=True)
 
-    def submit(self, items: list[Any]) -> CallFuture[list[Any]]:
+    def submit_each(self, items: Iterable[Any], size: int) -> Iterator[CallFuture[list[Any]]]:
+        """A list's objects are packed now, since their code may use variables that the function does not."""
+        unread = iter(items)
+        chunks = iter(lambda: list(itertools.islice(unread, size)), [])
+        if type(items) in (list, tuple) and any(pickle_built_in([it]) is None for it in items):
+            packed = deque(self._pack_or_fail(it, is_next=False) for it in chunks)
+            return (self._submit(packed.popleft()) for _ in range(len(packed)))
+        return (self._submit(self._pack_or_fail(it, is_next=True)) for it in chunks)
+
+    def _submit(self, call: Any) -> CallFuture[list[Any]]:
         future = CallFuture[list[Any]]()
         futures.interruptible(future)
-        try:
-            self._executor._check_session()
-            call = self._pack(items)
-        except Exception as error:
-            future.set_exception(error)
+        if isinstance(call, Exception):
+            future.set_exception(call)
         else:
             self._executor._enqueue((future, call, self._name, self._site))
         return future
 
-    def _pack(self, items: list[Any]) -> Any:
+    def _pack_or_fail(self, items: list[Any], is_next: bool) -> Any:
+        try:
+            self._executor._check_session()
+            return self._pack(items, is_next)
+        except Exception as error:
+            return error
+
+    def _pack(self, items: list[Any], is_next: bool) -> Any:
         """Other values than built-in ones may share objects with the function, so they go in one pickle."""
         if (pickled := pickle_built_in(items)) is not None:
             return _WithArgument(self._first, pickled)
         call = self._executor._pool.pack_like(self._first, functools.partial(_call_on, self._function, items))
-        self._executor._hold(call)
+        self._executor._hold(call) if is_next else call.hold(is_next=False)
         return call
 
 

@@ -90,10 +90,10 @@ class _Feeder:
         """Oldest first. If the order counts, it also has those that wait for an older one."""
         self._changed = threading.Condition()
 
-    def feed(self, submit: Callable[[list[Any]], Future[Any]], items: Iterator[Any], chunksize: int) -> None:
+    def feed(self, calls: Iterator[Future[Any]]) -> None:
         try:
-            while chunk := list(itertools.islice(items, chunksize)):
-                self._add(submit(chunk))
+            for call in calls:
+                self._add(call)
         except Exception as error:
             failed: Future[Any] = Future()
             failed.set_exception(error)
@@ -248,9 +248,9 @@ class Pool:
         self._check_open()
         if chunksize < 1:
             raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
-        results, submit = IMapIterator[T](), Chunks(self._executor, func).submit
+        results, calls = IMapIterator[T](), Chunks(self._executor, func).submit_each(iterable, chunksize)
         feeder = _Feeder(results, is_ordered, window=2 * self._executor._max_workers)
-        self._in_background(feeder.feed, submit, iter(iterable), chunksize)
+        self._in_background(feeder.feed, calls)
         return results
 
     def _in_background(self, function: Callable[..., None], *args: object) -> None:
