@@ -71,6 +71,7 @@ Commit 79176360 counts an original's run as its twin's. The reader did not repla
 - **The old check was wrong.** A twin that takes its original's value has no run, a `wait` rightly returns it, and a later rebuild is its first run.
 - **That commit is not quite as strict.** It counts starts. If the original starts, its owner dies, and the twin must run itself, then a `wait` that returned the twin early is no longer reported.
   The reader proposed to count an original's run only once it has finished or failed.
+- **44a0aa73 landed with that rule, and is accepted.** An early return is still unseen if the original has finished and the twin has yet to get its value. A plain task that is retried has the same gap.
 
 ## The last changes, on real processes
 
@@ -80,7 +81,14 @@ A model that wrote none of the changes after 17f5ee15 ran programs of its own ag
 |---|---|---|
 | `imap` (c681f221), 17 programs beside the standard pool | A global that only the items' methods use had its later value, with no error: 6,502 in place of 132. | A list's or tuple's objects are now packed at the call, which also narrows ray-81. For another iterable it stays open as ray-83. |
 | Assigning to an actor's class (c5d6d6bd), 17 programs | `Desk.start = lambda: ...` raised. `mock.patch.object` of a method raised, and its clean-up then deleted the real method. | Only `%autoreload` is refused now. A lock that is assigned to the class still fails to pickle, as in a plain class. |
-| Streams and the recursion limit (95bb846b), 15 programs | The limit was put back after a `per_worker` builder, and beside a flag on `sys`, so later tasks raised `RecursionError`. | Its author mended both. |
+| Streams and the recursion limit (95bb846b), 15 programs | The limit was put back after a `per_worker` builder, and beside a flag on `sys`, so later tasks raised `RecursionError`. | Its author mended both, and they now pass. |
+| `%autoreload` (f579eedf), 12 edits of 12 uses in two modes | What `options` had made of a class missed one edit of a class attribute. | A plain class that the notebook has imported misses the same edit, so that is IPython's doing. |
+| Handles revived in place (de5339a8), six uses after a pause of the owner | A task whose function has the handle as a global still raises `OwnerLostError` once the owner is back. | Reported, and not mended. Eight threads, an actor's argument, `await`, `map` and `put` were right, and kept their values after the owner let go. |
+| The timeline (9b2b1495), one job with a crash on one node | None. Downloads were not tried. | |
+| QuantLib 1.36 and 1.44 (8ad64ba7), seven steps each | None. Tasks had the driver's date, and a holiday that differed raised `StateError`. | |
+| Relaunches (7ec0051a), five crashes beside a rewritten file or an SQLite table | None. Totals were right, and only stale names ran again. | |
+
+The other changes to the Python layer were at most read. No program was run at 17f5ee15, so what worked there is inferred from the changes.
 
 For ray-83, comparing all globals with those at the call was rejected on paper. It would miss changes in place, and would refuse items whose constructor counts in a global.
 
