@@ -32,7 +32,7 @@ A worker's call to a dead actor must now end with that actor's lease when there 
 ## Failing seeds
 
 The first 800 seeds from 52,000,000 were used to build the checks. Each of their failures that was examined was a mistake in a new check, and they were not all run again. No seed has yet shown a bug in the product.
-Of the next 1,200, from 52,001,000, three fail (calls-51). With `--dormant`, 120 seeds from 52,100,000 pass.
+Of the next 1,200, from 52,001,000, three failed (calls-51). [The plan was at fault](failing-seeds.md#traced-in-the-last-stage). With `--dormant`, 120 seeds from 52,100,000 pass.
 
 | Seeds | What is known |
 |---|---|

@@ -126,7 +126,7 @@ Four CPUs need 43 s for those imports alone. The other 41 s were not broken down
 
 ## Traced in the last stage
 
-From 81000000, 1,000 seeds of each of the ten kinds ran on 17f5ee15, and 20 failed. No exemption was added, and the oracle is unchanged.
+From 81000000, 1,000 seeds of each of the ten kinds ran on 17f5ee15, and 20 failed. No exemption was added.
 
 | Seeds | What was wrong | Mend |
 |---|---|---|
@@ -149,6 +149,27 @@ These were traced as far as the table says, and still fail. None shows a loss or
 | 81000681 with `--generators`, 81000084 and 81000909 with `--actors`, 81000624 with `--stretches`, 81000669 with `--small-drivers` | A task waited 5 to 23 s beside an idle node. They were not traced. |
 
 65008736, 42001129, 51031834, 51020115, and 2601 with `--generators` fail as before.
+
+### After those mends
+
+From 82000000, 3,000 seeds of each kind ran, and 37 failed. One more, 82000443 with `--twins`, was stopped after nearly 3 minutes, and is slow before the mends too.
+None failed plain or with `--stretches`, `--doubts`, `--writers` or `--dormant`. The 19 with `--twins` fail in the same way before the mends.
+
+| Seeds | What is known |
+|---|---|
+| 82000443 with `--small-drivers` | **A kept result was lost (core-84).** Nodes died silently, seconds apart, while the head held its verdicts back for 5 minutes. The story of the lost value's own copies was not read. From the code, `seconds.rs` replaces a second copy only at its node's verdict. It should do so on suspicion, as is done for replicas. This was found at the freeze, and fails before the mends too. |
+| 82000773 with `--small-drivers`, 82002832 with `--twins` | A value was lost with both copies: one damaged and one crashed, or both damaged. That is the limit known-3 or known-4, which the oracle did not recognise. |
+| 82000154, 82000517, 82000884, 82002224 and 82002875 with `--twins` | The oracle took a twin's rebuild for its first run. It now counts an original's run that has ended, which a second reader asked for. They pass. |
+| 82001834 with `--actors`, 82000412 with `--generators`, 82000509 with `--small-drivers`, 82000647 with `--twins` | Two attempts overlapped (core-83). In the first, an attempt had lost to its backup and then ended with changed files. Its children were left to run beside the winner's. The others were not traced. |
+| 82001845 and 82002697 with `--twins` | They are like 61000392. |
+| 82000603 with `--actors` | A read of a damaged value waited for a verdict that the head held back. |
+| 82000265 with `--actors` | A worker with state was shown a provisional error as its own driver was declared dead. |
+| 82001058 and 82001256 with `--actors` | They look like 81000528. |
+| 82002103 with `--twins` | It looks like 81000910. |
+| 82000642 with `--twins`, 82001743 with `--accounts` | A live worker was killed. They were not traced. |
+| 82000080 with `--actors` | A task failed with a full store, and the oracle finds no cause. It was not traced. |
+| 82002177 with `--twins`, 82000003 with `--generators` | A result that takes no memory counted as held after 30.5 s. |
+| With `--twins` 82000487, 82001419, 82001955, 82002185, 82002736, 82002818 and 82002887. With `--actors` 82000204, 82001036 and 82002740. With `--generators` 82000083 and 82002394. With `--small-drivers` 82000199. | A task waited 5 to 50 s beside an idle node. They were not traced. |
 
 ### Stores that were not empty
 
