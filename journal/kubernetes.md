@@ -25,6 +25,12 @@ Buildah built the Containerfile on a base of Debian's Python, since no registry 
 - `tenure scale` started a pod with the commands of `deploy/pools.toml`, and the pod left when it was idle.
 - Outside the test, we changed the policy and the secret with no restart, and ran `hostNetwork`, a single head, and a release with no heads.
 
+The test's steps first ran one by one, with a quick build. The whole test then ran three times with the wheel of `make wheel`:
+
+1. Every pod crashed, because the test's stand-in for a base image lacked `librt`. The Containerfile now starts `tenure` as it builds.
+2. An assertion with no message failed, and its logs were not kept. By its time it was the pool's `count`, which ran as soon as the pod had ended and before its Job could be marked complete. The test now waits for that.
+3. All four steps passed in 5 minutes, and each of 117 tasks ran once.
+
 We did not run several machines, GPUs, a managed service, or a history or Prometheus in pods.
 
 ## Memory: the emulator misled us
