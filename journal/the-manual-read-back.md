@@ -55,7 +55,7 @@ All 30 blocks that can run alone printed what they say. The blocks on the policy
 
 | Example | What differed | Outcome |
 |---|---|---|
-| `packages.md`, with `QuantLib==1.36` | Any task that imported QuantLib raised `AttributeError`. So did each version that was tried from 1.34 to 1.42. The tests had only ever had the latest version. | Fixed |
+| `packages.md`, with `QuantLib==1.36` | Any task that imported QuantLib raised `AttributeError`. So did each version that was tried from 1.34 to 1.42. The tests had only ever had the latest version. | Fixed. The example then ran, and so did a task on 1.32, 1.34, 1.36, 1.40 and 1.42. |
 | `examples/overnight.py` | After a resume it printed "Skipped 0 of 40", though it used its saved work. | The changelog has the step. |
 
 The block that installs system services, addresses in a bucket, the `make` targets and the two benchmarks were not run.
@@ -79,6 +79,7 @@ Every refusal is a false error, since each program is sound. On the latest libra
 
 Other probes found three more things:
 
-- With QuantLib 1.34 to 1.40, `checkpoint` raised `AttributeError: __module__`, because SWIG's class has no module there. b2aa64cc had the same line. SAVEDFIX
+- With QuantLib 1.34 to 1.40, `checkpoint` raised `AttributeError: __module__`, because SWIG's class has no module there. b2aa64cc had the same line. The fix missed the freeze, so this is open as manual-81.
+  Giving that class a module cured it on 1.35, and `module_of` in each place in `_resume` would be the general fix.
 - A module's `ql.TARGET()` cannot be read for a checkpoint. So each checkpoint that reaches it is computed again, with a warning that gives the remedy.
 - Frames of Polars 0.20 cannot be stored, nor can Polars strings beside pyarrow 12. An engine of SQLAlchemy 1.4 raises `StateError`. The manual now says so.
