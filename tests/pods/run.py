@@ -10,7 +10,7 @@ It needs root, and these:
   cpio, kmod and python3-venv;
 - in the folder KERNEL, the package that Debian's linux-image-amd64 depends on, unpacked with `dpkg -x`.
 
-The cluster has a network and processes of its own, which all end with the test.
+The cluster has a network and processes of its own, which all end with the test. Set ACCEPTANCE_KEEP to keep its logs.
 """
 
 import json
@@ -80,7 +80,7 @@ def start_driver(*arguments):
 def finish(driver):
     wait_for(lambda: get("pod", driver)["status"]["phase"] in ("Succeeded", "Failed"), "the driver's end")
     output = run("kubectl", "logs", driver)
-    assert get("pod", driver)["status"]["phase"] == "Succeeded", output
+    assert get("pod", driver)["status"]["phase"] == "Succeeded", f"the driver failed: {output[-150:]}"
     return output.strip()
 
 
@@ -124,8 +124,9 @@ def the_scaler_starts_a_pod_which_leaves_when_idle():
     wait_for(
         lambda: [pod["status"]["phase"] for pod in pods("tenure-pool=pods")] == ["Succeeded"], "its exit"
     )
-    count = run("env", "TENURE_POOL=pods", "bash", "-ec", kubernetes.example_pool()["count"])
-    assert int(count) == 0
+    # A Job is marked complete a moment after its pod.
+    count = ["env", "TENURE_POOL=pods", "bash", "-ec", kubernetes.example_pool()["count"]]
+    wait_for(lambda: int(run(*count)) == 0, "the pool to count no machine")
     scaler.terminate()
 
 
