@@ -252,7 +252,7 @@ This was the changelog. It lists each changed default with the bug that caused t
   shared memory inside.
 - While a process reads its results in the order that it submitted them, the next ones are downloaded.
 - A driver's `put`s, and any value over 16 MiB, wait less for memory that the store has not used before.
-- `tenure node --preload MODULES`, and the same for `tenure up`, [imports slow libraries](../docs/operating.md#slow-imports) once on each node.
+- `tenure node --preload MODULES`, and the same for `tenure up`, [imports slow libraries](../docs/preloading.md) once on each node.
   Without it, jobs that share nodes no longer import theirs over and over.
 - A task [waits for the node that has its large inputs](../docs/running-tasks.md#where-and-when-tasks-run) while other nodes have work, and
   values that will be read together are made together. A chain far longer than a job's others starts ahead of earlier tasks.
@@ -260,7 +260,7 @@ This was the changelog. It lists each changed default with the bug that caused t
 - `timeout=` limits how long a task may run. The last try raises `TaskTimeoutError`.
 - A worker that a signal has stopped is replaced, and its task starts again without using a retry.
 - One node never gets all of a task's tries while another fits it, even if that one is busy or restarting.
-- A retry goes to another node. A node on which tasks fail that succeed elsewhere is [excluded](../docs/operating.md#sick-nodes)
+- A retry goes to another node. A node on which tasks fail that succeed elsewhere is [excluded](../docs/failing-nodes.md#sick-nodes)
   for a while, and those failures use up no retries. The driver is warned, and `tenure status` says which node and why.
 - The head [allocates nodes to jobs](../docs/sharing.md), so connections, workers and copies no longer grow as jobs times
   nodes. Fair shares now include the tasks that workers submit, and long tasks that are already running.

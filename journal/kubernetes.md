@@ -55,7 +55,7 @@ The node kills one worker and waits for its memory, while the others go on growi
 - `RLIMIT_DATA` counts reservations, so it would fail sound programs.
 - A budget below the pod's limit only widens the margin.
 
-The kubelet's `singleProcessOOMKill` removes the cause, but a chart cannot set it. So this stays open as platform-81.
+The kubelet's `singleProcessOOMKill` should remove the cause, but a chart cannot set it, and we did not run it. So this stays open as platform-81.
 
 ## The documents, tried by a new reader
 

@@ -20,7 +20,7 @@ A worker is forked with the preloaded modules only if its driver says that it ha
 changed to another value than the node's. The modules' public constants must be equal in both processes too (`Preloaded.suits`, and the question `import_variables`). So a module cannot affect a job that does not import it, whatever it does. Any other worker starts afresh.
 
 A module is left out, with a warning, if its import takes random numbers from the system, reads `sys.argv` or the current directory, asks another program, makes a temporary
-file, or changes a variable, a setting or a global generator. [The list](../../docs/operating.md#slow-imports).
+file, or changes a variable, a setting or a global generator. [The list](../../docs/preloading.md).
 
 Two rules were deleted. No generator is seeded afresh, which also fixes [R84](R84-preloaded-generators-of-one-seed.md). And a module that the driver sends never stands in for a preloaded
 copy, since workers repeat much of the driver's history around such an import. That replaces the rule of [R82](R82-preloaded-checkouts-data.md).
