@@ -5,6 +5,7 @@ import os
 import secrets
 import shutil
 import subprocess
+import sys
 import tomllib
 from pathlib import Path
 
@@ -14,8 +15,10 @@ from support.trace import eventually
 
 ROOT = Path(__file__).parents[2]
 DEPLOY = ROOT / "deploy"
-PROGRAMS = os.pathsep.join([str(ROOT / "target/kubernetes/bin"), os.environ["PATH"]])
-"""CI installs conda-forge's builds in the first of these folders."""
+PROGRAMS = os.pathsep.join(
+    [str(ROOT / "target/kubernetes/bin"), os.path.dirname(sys.executable), os.environ["PATH"]]
+)
+"""CI installs conda-forge's builds in the first of these folders, and the second has the `tenure` command."""
 HOST = "10.9.0.1"
 ETCD = f"http://{HOST}:2379"
 

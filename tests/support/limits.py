@@ -80,7 +80,7 @@ LIMITS = {
         2,
     ),
     "an import's command empties a file that nothing names": Limit(
-        "import os\nos.system('truncate -s 0 \"$REPORT\"')",
+        "import os\nos.system('truncate -s 0 $(printenv REPORT)')",
         """
         import os, pathlib
         report_file = pathlib.Path(os.environ["REPORT"])
