@@ -218,6 +218,17 @@ def test_no_line_is_written_that_would_change_the_answers(folder, case):
         assert folder.run(sys.executable).stdout == expected
 
 
+def test_a_table_that_the_driver_loads_is_sent_if_only_another_module_reads_it(folder):
+    folder.write(
+        desk="MARKET = {'rate': 0}\ndef load(rate): MARKET['rate'] = rate",
+        pricing="import desk\ndef price():\n    desk.load(found := desk.MARKET['rate'] + 1)\n    return found",
+        job="import tenure, desk, pricing\nfor rate in 10, 20, 30:\n    desk.load(rate)\n"
+        "    print(tenure.get(tenure.remote(pricing.price).remote()), end=' ')",
+    )
+    folder.adopt("--write")
+    assert folder.run(sys.executable).stdout == "11 21 31 "
+
+
 FILES = {
     "comments": '# Ours.\nlocal = ["other.cache"]  # Checked.\n',
     "no last newline": 'constant = []\n# Ours.\nlocal = [\n  "other.cache",\n]',

@@ -104,7 +104,7 @@ def _for_variable(name: str, details: dict[Kind, list[str]], uses: sources.Uses)
     case = _case_for_local(details, differences)
     is_data = uses.accumulates or (uses.is_changed_by_script and bool(differences))
     is_data |= "unreadable" in details and "used" in details
-    is_overwritten = bool(differences) and "overwritten" in details and uses.is_read
+    is_overwritten = bool(differences) and "overwritten" in details
     if case is not None and not is_data and not is_overwritten:
         return Advice(name, "local", raises + case + where, may_hide_others="fresh start" in details)
     may_be_a_flag = is_overwritten and not is_data and "fresh start" in details

@@ -23,7 +23,6 @@ class Uses(NamedTuple):
     places: list[str]
     """The files and lines that change it."""
     is_changed_by_script: bool
-    is_read: bool
     accumulates: bool
     """Some code adds to it and some reads it, so a task that found another's changes would go wrong."""
 
@@ -43,7 +42,6 @@ def uses_of(name: str, script: Path) -> Uses:
     return Uses(
         [f"{file.relative_to(folder)}:{line}" for file, line in changes],
         is_changed_by_script=any(file == script for file, _ in changes),
-        is_read=any(use == "read" for *_, use in found),
         accumulates={"read", "update"} <= {use for *_, use in found},
     )
 
