@@ -101,16 +101,32 @@ with Pool(2) as pool:
     print(list(values), next(others))
     attempt(next, others)
 """,
-    "a global that only an iterator's objects use is that of its start": """
-class Trade:
-    def value(self): return BASE
-def price(trade): return trade.value()
+    "a global that only an iterator's functions use is that of its start": """
+def price(payoff): return payoff(1)
 BASE, changed = 10, threading.Event()
 with Pool(2) as pool:
-    values = pool.imap(price, (Trade() for _ in range(3) if changed.wait()))
+    values = pool.imap(price, (shifted for _ in range(3) if changed.wait()))
     BASE = 20
     changed.set()
     print(list(values))
+""",
+    "an iterator's objects may count and draw as they are made": """
+import functools, random
+DRAWS, NUMBERS, BASE = random.Random(1), itertools.count(), 10
+@functools.cache
+def curve(number): return number % 3
+class Trade:
+    count: int = 0
+    def __init__(self, shock):
+        Trade.count += 1
+        self.amount = shock + self.draw() + curve(next(NUMBERS))
+    def draw(self): return DRAWS.random()
+    @classmethod
+    def shocked(cls): return cls(DRAWS.random())
+    def value(self) -> float: return BASE * self.amount
+def price(trade): return trade.value()
+with Pool(2) as pool:
+    print(list(pool.imap(price, (Trade.shocked() for _ in range(20)))))
 """,
     "join waits for what nobody has read": """
 pool = Pool(2)
@@ -135,10 +151,10 @@ for processes in 1, 2:
 }
 
 _OUTLASTS = "test_a_program_prints_the_same[an iterator's objects outlast a change of its function's global]"
-_OF_OBJECTS = (
-    "test_a_program_prints_the_same[a global that only an iterator's objects use is that of its start]"
+_OF_FUNCTIONS = (
+    "test_a_program_prints_the_same[a global that only an iterator's functions use is that of its start]"
 )
-OPEN_CASES = {_OUTLASTS: "ray-81", _OF_OBJECTS: "ray-83"}
+OPEN_CASES = {_OUTLASTS: "ray-81", _OF_FUNCTIONS: "ray-83"}
 EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called"}
 
 
@@ -147,3 +163,29 @@ def test_a_program_prints_the_same(script, name):
     standard, ours = (script(HEAD + PROGRAMS[name], POOL=it) for it in ("standard", "tenure"))
     assert ours.succeed() == standard.succeed()
     assert ours.stderr == ""
+
+
+@pytest.mark.parametrize("change", ["BASE = 20", "RATES['usd'] = 3", "Trade.size = 4", "FEE = 5"])
+def test_imap_raises_if_a_variable_changes_that_only_its_unread_objects_use(script, change):
+    source = f"""
+import functools
+BASE, RATES, FEE, changed = 10, dict(usd=2), 1, threading.Event()
+@functools.cache
+def rate(): return RATES["usd"]
+class Trade:
+    size = 1
+    def value(self): return BASE * rate() * self.size - self._fee
+    @property
+    def _fee(self): return FEE
+def trades():
+    yield Trade()
+    changed.wait()
+    yield Trade()
+with Pool(2) as pool:
+    values = pool.imap(lambda it: it.value(), trades())
+    print(next(values))
+    {change}
+    changed.set()
+    attempt(next, values)
+"""
+    assert script(HEAD + source, POOL="tenure").succeed() == "19\nStateError\n"

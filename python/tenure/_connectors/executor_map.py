@@ -22,6 +22,7 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, errors_of_items
 from tenure._connectors import pool_worker
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Calls, as_raised
+from tenure._connectors.script.item_variables import ItemVariables
 from tenure._functions import loaded
 from tenure._inspection import reach
 from tenure._native import pickle_built_in
@@ -196,6 +197,7 @@ class Chunks:
         self._site = executor._client.site(self._name)
         self._first = executor._pack(functools.partial(_call_on_pickled, function), function)
         self._first.hold(is_next=True)
+        self._of_items: ItemVariables | None = None
 
     def submit_each(self, items: Iterable[Any], size: int) -> Iterator[CallFuture[list[Any]]]:
         """A list's objects are packed now, since their code may use variables that the function does not."""
@@ -204,6 +206,8 @@ class Chunks:
         if type(items) in (list, tuple) and any(pickle_built_in([it]) is None for it in items):
             packed = deque(self._pack_or_fail(it, is_next=False) for it in chunks)
             return (self._submit(packed.popleft()) for _ in range(len(packed)))
+        if type(items) not in (list, range, tuple):
+            self._of_items = ItemVariables(self._function, left_out=self._first.variables())
         return (self._submit(self._pack_or_fail(it, is_next=True)) for it in chunks)
 
     def _submit(self, call: Any) -> CallFuture[list[Any]]:
@@ -226,7 +230,8 @@ class Chunks:
         """Other values than built-in ones may share objects with the function, so they go in one pickle."""
         if (pickled := pickle_built_in(items)) is not None:
             return _WithArgument(self._first, pickled)
-        call = self._executor._pool.pack_like(self._first, functools.partial(_call_on, self._function, items))
+        unpacked = functools.partial(_call_on, self._function, items)
+        call = self._executor._pool.pack_like(self._first, unpacked, self._of_items)
         self._executor._hold(call) if is_next else call.hold(is_next=False)
         return call
 

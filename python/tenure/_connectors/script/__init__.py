@@ -10,5 +10,6 @@ every variable that it can reach, and a worker loads only the pieces that are ne
 
 - `caller` keeps track of what a pool has sent, and `variables` lists what each holder has.
 - `picklers` makes the pieces and the calls, and `parcels` has the form in which they travel.
+- `item_variables` notices a change to what the unread items of an `imap` may use.
 - `worker` is a worker's copy. It says what happens when both sides change a variable.
 """

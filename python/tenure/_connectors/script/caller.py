@@ -271,7 +271,7 @@ class Script:
 
     def piece_for(self, holder: object, name: str, value: object) -> tuple[Piece, int]:
         piece, assignments = self._variables.get((id(holder), name), (None, 0))
-        if piece is not None and _is_local(holder, name):
+        if piece is not None and is_local(holder, name):
             return piece, assignments
         if piece is None or piece.value is not value:
             piece, assignments = self.new_piece(value, name), assignments + 1
@@ -376,7 +376,7 @@ def _is_bound(value: object) -> bool:
     return isinstance(value, BuiltinFunctionType) and not isinstance(value.__self__, ModuleType | type | None)
 
 
-def _is_local(holder: object, name: str) -> bool:
+def is_local(holder: object, name: str) -> bool:
     """Such a variable is sent once, and is each worker's own from then on."""
     if not any(it.partition(".")[0] == "__main__" for it in declarations.in_force.local):
         return False
