@@ -359,3 +359,23 @@ def test_a_batch_over_a_set_in_format_1_keeps_each_result_with_its_item(tmp_path
 def test_format_1_is_used_for_a_frame(tmp_path, frame):
     resume_the_sample(tmp_path, "1")
     assert frame not in computed(tmp_path / "sample/run")
+
+
+def test_a_checkpoint_may_use_objects_whose_classes_have_no_module(night, trace):
+    """SWIG's pointers have none in QuantLib 1.34 to 1.40. One that cannot be read is never taken for equal."""
+    model = """
+        def refuse(_): raise TypeError("cannot pickle a pointer")
+        exec("Pointer = type('Pointer', (), {'__reduce__': refuse})", namespace := {"refuse": refuse})
+        POINTER = namespace.pop("Pointer")()
+        def has_module(): return hasattr(type(POINTER), "__module__")
+        """
+    night.write(model, "model.py")
+    night.write("""
+        import model
+        init()
+        print(tenure.get(tenure.checkpoint("plain", square.remote, 3)))
+        def read(): return trace.note("read"), model.has_module()
+        print(tenure.get(tenure.checkpoint("pointer", lambda: tenure.put(read()[1]))))
+    """)
+    assert [night.succeed().split() for _ in range(2)] == [["9", "False"]] * 2
+    assert (trace.count("square"), trace.count("read")) == (1, 2)

@@ -51,13 +51,13 @@ def _functions_in(module: ModuleType) -> list[FunctionType]:
     seen, waiting = {id(namespace), id(namespace.get("__builtins__"))}, list[Any](namespace.values())
     for value in waiting:
         kind = type(value)
-        is_anothers = issubclass(kind, type) and value.__module__ != module.__name__
+        is_anothers = issubclass(kind, type) and getattr(value, "__module__", "") != module.__name__
         if id(value) in seen or is_anothers or issubclass(kind, ModuleType | ModuleSpec):
             continue
         seen.add(id(value))
         if kind is FunctionType:
             waiting += value.__closure__, value.__defaults__, value.__kwdefaults__, vars(value)
-        elif str(kind.__module__).partition(".")[0] not in ("logging", "tenure"):
+        elif str(getattr(kind, "__module__", "")).partition(".")[0] not in ("logging", "tenure"):
             waiting += filter(gc.is_tracked, gc.get_referents(value))
         else:
             waiting.append(getattr(getattr(value, "__dict__", {}).get("_function"), "function", None))

@@ -61,8 +61,13 @@ CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
 CLOSED_CLASSES = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
 
 
+def module_name_of(definition: object) -> Any:
+    """A class that native code or `exec` has made may have no `__module__`."""
+    return getattr(definition, "__module__", "")
+
+
 def package_of(kind: type) -> str:
-    return str(getattr(kind, "__module__", "")).partition(".")[0]
+    return str(module_name_of(kind)).partition(".")[0]
 
 
 def is_job_module(name: str) -> bool:
@@ -79,7 +84,7 @@ def _has_local_file(name: str) -> bool:
 
 def is_jobs(kind: type) -> bool:
     """Whether the script or one of the job's modules has defined the class."""
-    return (module := str(getattr(kind, "__module__", ""))) == "__main__" or is_job_module(module)
+    return (module := str(module_name_of(kind))) == "__main__" or is_job_module(module)
 
 
 def is_remote(kind: type) -> bool:

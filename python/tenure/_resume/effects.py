@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
+from tenure._inspection.reach import module_name_of
 from tenure._native import NativeFiles, add_audit_hook, checksum, file_checksum
 from tenure._resume.digests import is_own
 from tenure._resume.streams import Output, Streams
@@ -148,7 +149,7 @@ class Effects:
             self._taken, self.has_sent = taken, has_sent
 
     def _note_resource(self, resource: Any) -> None:
-        if type(resource).__module__ == "_thread" or any(resource is it for it in (sys.stdout, sys.stderr)):
+        if module_name_of(type(resource)) == "_thread" or resource is sys.stdout or resource is sys.stderr:
             return
         self._streams.watch(resource)
         try:

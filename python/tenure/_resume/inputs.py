@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 from tenure import _state
 from tenure._inspection import declarations, modules
+from tenure._inspection.reach import module_name_of
 from tenure._native import ObjectRef, checksum
 from tenure._resume.digests import (
     Digest,
@@ -183,7 +184,7 @@ class InputReader:
             self._behind[mentioned] = variables
         values = {name: "" for name, (_, it) in variables.places.items() if it is modules.ABSENT}
         values |= {name: it.value for name, it in variables.of_script().items()}
-        for own in (f"{it.__module__}.{it.__qualname__}" for it in variables.classes):
+        for own in (f"{module_name_of(it)}.{it.__qualname__}" for it in variables.classes):
             # It shows an attribute that only one launch has.
             values[own] = joined(sorted(it for it in variables.digests if it.rpartition(".")[0] == own))
         return {name: Digest(it, is_unstable=True) for name, it in values.items()}

@@ -83,7 +83,7 @@ class LiveDigester(Digester):
             return parts
         if kind is reach.Cached and is_own(getattr(value, "__module__", None)):
             parts += self._results_of(value)
-        elif is_own(kind.__module__) and not reach.is_code(kind):
+        elif is_own(reach.module_name_of(kind)) and not reach.is_code(kind):
             self.hidden += (it for it in parts[-1:] if type(it) is dict or type(it) is tuple)
             parts += self._attributes_left_out(value, parts[1:])
         self.resources += [value] if parts and (parts[0] is RESOURCE or parts[0] is UNREADABLE) else []
@@ -106,7 +106,8 @@ class LiveDigester(Digester):
 
     def _left_unread(self, value: object) -> list[object]:
         has_only_attributes = all(
-            is_own(it.__module__) and "__slots__" not in vars(it) for it in type(value).__mro__[:-1]
+            is_own(reach.module_name_of(it)) and "__slots__" not in vars(it)
+            for it in type(value).__mro__[:-1]
         )
         return (
             [RESOURCE, type(value)] if self.is_local and has_only_attributes else super()._left_unread(value)
@@ -178,7 +179,7 @@ class LiveDigester(Digester):
 
 def is_a_connection(value: object) -> bool:
     """Or a library's client, pool or thread. Its state is elsewhere. A file or a cursor has a position."""
-    if reach.is_code(kind := type(value)) or is_own(kind.__module__) or hasattr(kind, "__next__"):
+    if reach.is_code(kind := type(value)) or is_own(reach.module_name_of(kind)) or hasattr(kind, "__next__"):
         return False
     can_end = any(hasattr(kind, it) for it in ("close", "dispose", "is_alive", "shutdown"))
     return can_end and bool(Digester("").digest(value).unread)

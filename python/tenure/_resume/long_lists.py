@@ -8,6 +8,7 @@ import io
 import pickle
 from typing import Any
 
+from tenure._inspection.reach import module_name_of
 from tenure._native import checksum
 from tenure._resume.digests import is_own, without_root
 
@@ -23,7 +24,7 @@ def shortened(column: Any, root: str) -> object:
 
     @functools.cache
     def is_written(kind: type) -> bool:
-        is_a_record = all(is_own(it.__module__) or it is tuple for it in kind.__mro__[:-1])
+        is_a_record = all(is_own(module_name_of(it)) or it is tuple for it in kind.__mro__[:-1])
         return kind in _WRITTEN_BY_PICKLE or (is_a_record and kind is not object)
 
     class Pickler(pickle.Pickler):

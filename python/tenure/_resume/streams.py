@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure._inspection.reach import parts_of
+from tenure._inspection.reach import module_name_of, parts_of
 from tenure._native import NativeFiles, checksum
 
 _DEEPEST = 3
@@ -45,7 +45,7 @@ class Streams:
         """By `id`, each with its position, and with its path unless it has none or is a log."""
 
     def watch(self, resource: object, depth: int = _DEEPEST) -> None:
-        if isinstance(resource, io.IOBase) or type(resource).__module__ == "sqlite3":
+        if isinstance(resource, io.IOBase) or module_name_of(type(resource)) == "sqlite3":
             is_a_log = _is_a_log(resource)
             if (self._watches_logs or not is_a_log) and (position := _position_of(resource)) is not None:
                 self._watched[id(resource)] = resource, None if is_a_log else _path_of(resource), position

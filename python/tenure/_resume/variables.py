@@ -13,7 +13,7 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
-from tenure._inspection.reach import is_code
+from tenure._inspection.reach import is_code, module_name_of
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._resume.digests import (
     Digest,
@@ -291,8 +291,8 @@ class Variables:
                 self._add(f"{own}.{name}", cell, is_unstable=True)
 
     def _visit_class(self, cls: type) -> None:
-        own, members = f"{cls.__module__}.{cls.__qualname__}", vars(cls)
-        self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(it.__module__))
+        own, members = f"{module_name_of(cls)}.{cls.__qualname__}", vars(cls)
+        self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(module_name_of(it)))
         self.classes.append(cls)
         self._sizes.append((members, len(members)))
         for name, value in list(members.items()):

@@ -124,7 +124,9 @@ def _mentions_of(definition: Any) -> Mentions:
         members = [definition]
         if isinstance(definition, type):
             bases = (
-                it for it in definition.__mro__ if reach.is_jobs(it) or modules.is_job(str(it.__module__))
+                it
+                for it in definition.__mro__
+                if reach.is_jobs(it) or modules.is_job(str(reach.module_name_of(it)))
             )
             members = [it for base in bases for it in _members_of(base)]
         functions = [*filter(_is_of_a_module, members)]
@@ -172,7 +174,9 @@ def _named_by(function: FunctionType) -> Iterator[tuple[Place | None, object]]:
         if issubclass(type(value), ModuleType | type) and id(value) not in seen:
             seen.add(id(value))
             is_module = issubclass(type(value), ModuleType)
-            module = str(modules.namespace_of(value).get("__name__") if is_module else value.__module__)
+            module = str(
+                modules.namespace_of(value).get("__name__") if is_module else reach.module_name_of(value)
+            )
             if modules.is_job(module) and modules.is_ready(sys.modules[module]):
                 prefix = "" if is_module else f"{value.__qualname__}."
                 inner = ((module, prefix + it) for it in sorted(names) if it[:2] != "__")

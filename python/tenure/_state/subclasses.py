@@ -11,6 +11,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from tenure._inspection import modules
+from tenure._inspection.reach import module_name_of
 from tenure._interpreter.main_module import script_globals
 from tenure._native import Signs, checksum
 from tenure._values import classes
@@ -34,7 +35,7 @@ def under(classes: Iterable[type]) -> list[type]:
     found: dict[int, type] = {}
     pending = list(classes)
     for cls in pending:
-        new = [it for it in _direct(cls) if it.__module__ == "__main__" and id(it) not in found]
+        new = [it for it in _direct(cls) if module_name_of(it) == "__main__" and id(it) not in found]
         found.update((id(it), it) for it in new)
         pending += new
     return list(found.values())
@@ -49,7 +50,7 @@ def group_of(classes: list[type]) -> int:
 def of_the_script() -> list[type]:
     """For a pool, whose workers may run any of the script's code."""
     values = list(script_globals().copy().values())
-    classes = [it for it in values if issubclass(type(it), type) and it.__module__ == "__main__"]
+    classes = [it for it in values if issubclass(type(it), type) and module_name_of(it) == "__main__"]
     members = [
         getattr(it, "__func__", it)
         for cls in classes

@@ -227,7 +227,11 @@ def _cells_of(array: Any) -> object:
 
 def _without_caches(obj: object, reduced: Any) -> Any:
     """Merely reading some columns of pandas changes their pickles."""
-    if isinstance(reduced, str) or len(reduced) < 3 or not type(obj).__module__.startswith("pandas"):
+    if (
+        isinstance(reduced, str)
+        or len(reduced) < 3
+        or not reach.module_name_of(type(obj)).startswith("pandas")
+    ):
         return reduced
     parts = reduced[2] if type(reduced[2]) is tuple else [reduced[2]]
     kept = ({key: it[key] for key in it if key != "_cache"} if type(it) is dict else it for it in parts)

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from tenure import _native
 from tenure._inspection import declarations, digests, modules
-from tenure._inspection.reach import PICKLING_METHODS, is_jobs, package_of
+from tenure._inspection.reach import PICKLING_METHODS, is_jobs, module_name_of, package_of
 from tenure._interpreter.reducers import REGISTERED
 from tenure._values.builtin_values import VIEWS
 from tenure.exceptions import StateError
@@ -51,9 +51,7 @@ def base_of(kind: type) -> Any:
         return None
     if not is_jobs(kind):
         return kind if _is_frame(kind) else None
-    libraries = [
-        it for it in kind.__mro__[:-1] if not is_jobs(it) and getattr(it, "__module__", "") not in _MIXINS
-    ]
+    libraries = [it for it in kind.__mro__[:-1] if not is_jobs(it) and module_name_of(it) not in _MIXINS]
     pickling = (it for it in libraries if it in _FILLERS or not PICKLING_METHODS.isdisjoint(vars(it)))
     base = next(pickling, None)
     return None if base in (*_FILLERS, *_VALUES) and base is not libraries[0] else base

@@ -19,10 +19,9 @@ def applies_to(kind: Any) -> bool:
     """Whether all its classes are the script's, and leave its pickling to Python."""
     if type(kind.__new__) is not FunctionType or kind in REGISTERED:
         return False
-    bases = (it for it in kind.__mro__[:-1] if getattr(it, "__module__", "") not in ("abc", "typing"))
+    bases = (it for it in kind.__mro__[:-1] if reach.module_name_of(it) not in ("abc", "typing"))
     return all(
-        getattr(it, "__module__", "") == "__main__" and reach.PICKLING_METHODS.isdisjoint(vars(it))
-        for it in bases
+        reach.module_name_of(it) == "__main__" and reach.PICKLING_METHODS.isdisjoint(vars(it)) for it in bases
     )
 
 
@@ -30,10 +29,10 @@ def takes_arguments(kind: Any) -> bool:
     """As `applies_to`, for one that has only said which arguments its `__new__` is to be given."""
     if type(kind.__new__) is not FunctionType or kind in REGISTERED:
         return False
-    bases = [it for it in kind.__mro__[:-1] if getattr(it, "__module__", "") not in ("abc", "typing")]
+    bases = [it for it in kind.__mro__[:-1] if reach.module_name_of(it) not in ("abc", "typing")]
     methods = {name for it in bases for name in reach.PICKLING_METHODS & vars(it).keys()}
     is_plain = bool(methods) and all(it.startswith("__getnewargs") for it in methods)
-    return is_plain and all(getattr(it, "__module__", "") == "__main__" for it in bases)
+    return is_plain and all(reach.module_name_of(it) == "__main__" for it in bases)
 
 
 def reduce_with_arguments(_: object, obj: Any) -> Any:

@@ -266,8 +266,7 @@ def _shows_its_parts(kind: type) -> bool:
     if any(type(vars(it).get("__dict__")) is property for it in kind.__mro__):
         return False
     return all(
-        it in _BASES or getattr(it, "__module__", "") in _PLAIN_MODULES or reach.is_jobs(it)
-        for it in kind.__mro__
+        it in _BASES or reach.module_name_of(it) in _PLAIN_MODULES or reach.is_jobs(it) for it in kind.__mro__
     )
 
 

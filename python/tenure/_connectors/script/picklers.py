@@ -14,7 +14,7 @@ from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart
 from tenure._connectors.script.variables import DEFINITIONS, globals_of, is_by_value
 from tenure._inspection import modules
-from tenure._inspection.reach import ATOMS
+from tenure._inspection.reach import ATOMS, module_name_of, package_of
 from tenure._interpreter import lazy_annotations, singletons
 from tenure._script_globals import keys
 from tenure._values import classes, own_new, references, stand_ins, wrappers
@@ -82,7 +82,7 @@ class _HolderPickler(CallPickler):
 
     def reducer_override(self, obj: Any) -> Any:
         if issubclass(type(obj), type | FunctionType):
-            self.modules.add(str(obj.__module__))
+            self.modules.add(str(module_name_of(obj)))
         elif issubclass(type(obj), ModuleType):
             self.modules.add(str(modules.namespace_of(obj).get("__name__")))
         if type(obj) is _Reference:
@@ -102,7 +102,7 @@ def _goes_by_name(member: enum.Enum) -> bool:
     """Its value is a variable of its own, or an object that the class's piece must not need another for."""
     kind = type(member)
     is_named = type(member._value_) not in ATOMS and kind.__members__.get(member._name_) is member
-    return classes.is_made_of_attributes(kind) or (is_named and getattr(kind, "__module__", "") == "__main__")
+    return classes.is_made_of_attributes(kind) or (is_named and module_name_of(kind) == "__main__")
 
 
 class Mentions(NamedTuple):
@@ -228,5 +228,5 @@ def _has_identity(obj: object) -> bool:
     kind = type(obj)
     if issubclass(kind, _WITHOUT_IDENTITY):
         return False
-    may_be_immutable = str(getattr(kind, "__module__", "")).partition(".")[0] in _WITH_IMMUTABLE_VALUES
+    may_be_immutable = package_of(kind) in _WITH_IMMUTABLE_VALUES
     return not may_be_immutable or kind.__hash__ in (None, object.__hash__)  # A mock must not be asked.
