@@ -75,7 +75,7 @@ Commit 79176360 counts an original's run as its twin's. The reader did not repla
 
 ## The last changes, on real processes
 
-A model that wrote none of the changes after 17f5ee15 ran programs of its own against them. It wrote the fixes of `imap`, the actor's class and the queue, so those have had no second reader.
+A model that wrote none of the changes after 17f5ee15 ran programs of its own against them. It wrote the fixes of `imap`, the actor's class and the queue, so [another read those](#the-changes-that-had-no-reader).
 
 | Change | Find | Outcome |
 |---|---|---|
@@ -101,3 +101,20 @@ The fault check found that a `Queue` lost items while its node and the head were
 | Read a pending call again | Mends `get` and `put`. They now wait through a silence, even beyond their `timeout`. A read that was cancelled after 10 s still lost its item. |
 | Give `give_back` retries | A wrong guess. That call is not withdrawn. With no head it fails on its argument's provisional error. |
 | **Also pass the handle inside a list, in a second call** | Chosen. The actor reads it, and so waits. The first call stays, since only it keeps the item ahead of the reader's next `get`. |
+
+## The changes that had no reader
+
+A model that wrote none of these five read each, and ran one program against each. It injected no fault. It wrote the fixes in this section, which have had no second reader.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The queue (1a9e4fb5) | Accepted | The suspicion was that both calls would give an item back. Three readers cancelled 485 reads of 1,200 numbers, arrays and handles, and each item arrived once. |
+| `imap` and an actor's class (907f44bf) | Accepted | A list's objects kept the state of their call, though a dict and an array changed in place and other calls came between. Methods that were replaced or added reached only later actors. |
+| `adopt` (6d4001d9) | Refuted in part, and mended | A table that the driver loads still got `local` if only a third module read it, and the job printed 1, 2, 3 in place of 11, 21, 31. The rule asked for a read, and looked in just two files. It no longer asks, so a counter that nothing reads may now get `send`, and a worker for each of its values. |
+| Guards (bb969560) | Accepted, with a cost | The change can only add guards, so it decides no value. Eight tasks that set a year and pass it on took eight workers if it began as `None`, and one if it began as 2000 (state-84). |
+| Relaunches (7ec0051a) | Accepted, with a cost | No wrong value was found. A plain task read a file with the launch's time, and the relaunch loaded none of four unrelated names (state-83). |
+
+**ray-83 is narrower.** `imap` now takes checksums of the variables that the methods of the script's classes use, and raises if a later chunk carries one that has changed. That reads those variables once for each `imap` over an iterator.
+To compare every variable would close the row, and would refuse the ordinary generator whose objects count or draw in their constructor.
+
+**caller-71 stays.** To raise takes the place of a set's last `pop`, which only CPython's private layout has. The digests, the quick check and the undo would each have to handle it, which is no rule of a few lines.

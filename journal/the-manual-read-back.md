@@ -79,7 +79,7 @@ Every refusal is a false error, since each program is sound. On the latest libra
 
 Other probes found three more things:
 
-- With QuantLib 1.34 to 1.40, `checkpoint` raised `AttributeError: __module__`, because SWIG's class has no module there. b2aa64cc had the same line. The fix missed the freeze, so this is open as manual-81.
-  Giving that class a module cured it on 1.35, and `module_of` in each place in `_resume` would be the general fix.
+- With QuantLib 1.34 to 1.40, `checkpoint` raised `AttributeError: __module__`, because SWIG's class has no module there. b2aa64cc had the same line. That was manual-81.
+  `reach.module_name_of` now reads the name in each such place. A job that was killed and resumed had the right values with 1.34, 1.36 and 1.40, and loaded as many names as with 1.44.
 - A module's `ql.TARGET()` cannot be read for a checkpoint. So each checkpoint that reaches it is computed again, with a warning that gives the remedy.
 - Frames of Polars 0.20 cannot be stored, nor can Polars strings beside pyarrow 12. An engine of SQLAlchemy 1.4 raises `StateError`. The manual now says so.
