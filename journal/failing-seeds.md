@@ -157,7 +157,7 @@ None failed plain or with `--stretches`, `--doubts`, `--writers` or `--dormant`.
 
 | Seeds | What is known |
 |---|---|
-| 82000443 with `--small-drivers` | **A kept result was lost (core-84).** Nodes died silently, seconds apart, while the head held its verdicts back for 5 minutes. The story of the lost value's own copies was not read. From the code, `seconds.rs` replaces a second copy only at its node's verdict. It should do so on suspicion, as is done for replicas. This was found at the freeze, and fails before the mends too. |
+| 82000443 with `--small-drivers` | **A kept result was lost (core-84).** Nodes died silently, seconds apart, while the head held its verdicts back for 5 minutes. The story of the lost value's own copies was not read. From the code, `seconds.rs` replaces a second copy only at its node's verdict. It should do so on suspicion, as is done for replicas. This was found at the freeze, and fails before the mends too. [It was mended afterwards](#a-lost-copy-with-no-verdict). |
 | 82000773 with `--small-drivers`, 82002832 with `--twins` | A value was lost with both copies: one damaged and one crashed, or both damaged. That is the limit known-3 or known-4, which the oracle did not recognise. |
 | 82000154, 82000517, 82000884, 82002224 and 82002875 with `--twins` | The oracle took a twin's rebuild for its first run. It now counts an original's run that has ended, which a second reader asked for. They pass. |
 | 82001834 with `--actors`, 82000412 with `--generators`, 82000509 with `--small-drivers`, 82000647 with `--twins` | Two attempts overlapped (core-83). In the first, an attempt had lost to its backup and then ended with changed files. Its children were left to run beside the winner's. The others were not traced. |
@@ -170,6 +170,21 @@ None failed plain or with `--stretches`, `--doubts`, `--writers` or `--dormant`.
 | 82000080 with `--actors` | A task failed with a full store, and the oracle finds no cause. It was not traced. |
 | 82002177 with `--twins`, 82000003 with `--generators` | A result that takes no memory counted as held after 30.5 s. |
 | With `--twins` 82000487, 82001419, 82001955, 82002185, 82002736, 82002818 and 82002887. With `--actors` 82000204, 82001036 and 82002740. With `--generators` 82000083 and 82002394. With `--small-drivers` 82000199. | A task waited 5 to 50 s beside an idle node. They were not traced. |
+
+### A lost copy with no verdict
+
+core-84 had two causes. An idle owner never pinged the nodes that held its copies, and a suspect's copy still counted as one of the two.
+`owner/copies/stand_ins.rs` mends both. Two scripted cases in `cases/seconds.rs` raised `NondeterministicTaskError` before it, and pass now. Three more guard the old copy, a cut and an overload.
+
+The first try replaced a copy after 3.5 s of silence, if the owner had lately heard any node. With eight nodes that each took 5 s to answer, it asked for 171 copies of 24 values,
+because an overload is recognised only when lateness recurs. The rule now waits 6 s, as a head would, and needs a node that answers promptly. The case passes with delays of 2, 5 and 12 s.
+
+Seeds 0 to 3,999 pass. Of 1,500 seeds from 83000000 with `--small-drivers`, only 83000179 failed: a task waited 16 s beside an idle node, as it does without the mend. Of the 3,000 from 82000000, the same four fail as before.
+
+**Seed 82000443 still fails, and does not confirm the mend.** It now stops at about 132 s, before the time at which it showed the loss. A value whose last reference had gone 61 s earlier
+got a replica when one of its nodes fell silent, and that replica was in memory (core-81). The new pings may have brought that suspicion about. The seed takes 28 s, so no case pins it.
+
+Two deaths within about 8 s, and the time that the copies take, still lose the value. The oracle's `BothCopiesLost` still does not count time with no head, so only the scripted cases check that.
 
 ### Stores that were not empty
 

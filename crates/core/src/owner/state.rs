@@ -11,6 +11,7 @@ use super::copies::missing::Missing;
 use super::copies::requests::Requests;
 use super::copies::restart_points::RestartPoints;
 use super::copies::seconds::Seconds;
+use super::copies::stand_ins::StandIns;
 use super::lineage::Lineage;
 use super::lineage::input_snapshots::InputSnapshots;
 use super::lineage::pacing::Pacing;
@@ -56,6 +57,7 @@ pub(super) struct OwnerState {
     pub dormant: Dormant,
     pub copy_requests: Requests,
     pub seconds: Seconds,
+    pub stand_ins: StandIns,
     pub fetching: Fetching,
     pub handing_on: HandingOn,
     pub deferred: Deferred,
@@ -133,6 +135,7 @@ impl OwnerState {
             dormant: Dormant::default(),
             copy_requests: Requests::default(),
             seconds: Seconds::default(),
+            stand_ins: StandIns::default(),
             fetching: Fetching::default(),
             handing_on: HandingOn::default(),
             deferred: Deferred::default(),

@@ -59,3 +59,38 @@ fn a_twin_that_only_recipes_need_leaves_memory_though_it_shares_its_originals_by
 fn a_twin_does_not_run_beside_its_original_because_of_an_input_that_they_share() {
     passes(&Plan::with_twins(81000392));
 }
+
+/// Open: core-81.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_whose_output_fits_one_node_starts_there_though_its_job_has_failed_there() {
+    passes(&Plan::from_seed(81000975));
+}
+
+/// Open: core-81.
+#[test]
+#[should_panic(expected = "31.5s after its last reference went")]
+fn a_value_that_was_fetched_again_leaves_memory_while_verdicts_are_held_up() {
+    passes(&Plan::with_accounts(81000694));
+}
+
+/// Open: core-82.
+#[test]
+#[should_panic(expected = "is no ancestor's")]
+fn a_task_whose_worker_always_dies_after_handing_over_is_told_the_cause() {
+    passes(&Plan::with_twins(81000910));
+}
+
+/// Open: core-83.
+#[test]
+#[should_panic(expected = "OneAttemptAtATime")]
+fn the_children_of_an_attempt_that_lost_to_its_backup_do_not_run_beside_the_winners() {
+    passes(&Plan::with_actors(82001834));
+}
+
+/// Open: core-83.
+#[test]
+#[should_panic(expected = "OneAttemptAtATime")]
+fn a_twin_does_not_start_while_its_original_runs() {
+    passes(&Plan::with_twins(82000647));
+}

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Manner, Nature, Part, Pick, Place, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Nature, Part, Pick, Place, Step, Task};
+use tenure_sim::{Plan, Report};
 
 use crate::script::*;
 
@@ -75,6 +75,78 @@ fn a_lost_copy_is_replaced_before_the_next_node_dies() {
         loses_nothing(report);
         saw(report, ASKED, 30..);
     });
+}
+
+const HEAD_OUTAGE: Fault = Fault::CrashHead {
+    manner: Manner::Silent,
+    restart_after: Duration::from_secs(75),
+    folder: Folder::Current,
+};
+
+/// The driver is idle from about 2 s to 100 s, and the head is down from 5 s to 80 s. Slot 2 has the second copies.
+fn with_no_head(nodes: usize) -> Script {
+    with_a_small_driver(nodes, read_twice(20, LARGE, 100.0)).at(5.0, HEAD_OUTAGE)
+}
+
+#[test]
+fn with_no_head_a_lost_copy_is_replaced_before_the_next_node_dies() {
+    for (one, other, manner) in [(1, 2, Manner::Silent), (2, 1, Manner::Silent), (1, 2, Manner::Plain)] {
+        with_no_head(3).at(10.0, crash(one, manner)).at(25.0, crash(other, manner)).check(loses_nothing);
+    }
+}
+
+/// The copies on slot 1 are replaced while it is paused. The other two nodes then die together.
+#[test]
+fn with_no_head_a_replaced_copy_still_serves_when_its_node_is_back() {
+    with_no_head(3)
+        .at(10.0, Fault::Pause(Place::Node(1), Duration::from_secs(30)))
+        .at(30.0, crash(2, Manner::Silent))
+        .at(30.0, crash(3, Manner::Silent))
+        .check(loses_nothing);
+}
+
+/// Both nodes fall silent together, and slot 2 is back for 20 s before it dies too.
+#[test]
+fn with_no_head_a_lost_copy_is_replaced_once_the_other_can_be_fetched() {
+    with_no_head(3)
+        .at(10.0, crash(1, Manner::Silent))
+        .at(10.0, Fault::Pause(Place::Node(2), Duration::from_secs(20)))
+        .at(50.0, crash(2, Manner::Silent))
+        .check(loses_nothing);
+}
+
+fn makes_no_more_copies_than_with_no_fault(script: Script) {
+    script.in_each_timing(|plan| {
+        let usual = passes(&Plan { faults: Vec::new(), ..plan.clone() }).coverage.total(ASKED);
+        saw(&passes(plan), ASKED, 1..=usual);
+    });
+}
+
+#[test]
+fn with_no_head_an_owner_that_is_cut_off_replaces_no_copy() {
+    let (owner, span) = (Some(Place::Node(0)), Duration::from_secs(30));
+    let (mute, deaf) =
+        (Fault::Cut { from: owner, to: None, span }, Fault::Cut { from: None, to: owner, span });
+    let cuts = [vec![mute, deaf], vec![mute], vec![deaf], vec![Fault::Reject(0, span)]];
+    for faults in cuts {
+        // With a CPU, the driver's node suspects its peers as a worker's does, though it hears nobody.
+        for script in [with_no_head(4), with_no_head(4).without_grace_period(0)] {
+            let script = faults.iter().fold(script, |script, &fault| script.at(15.0, fault));
+            makes_no_more_copies_than_with_no_fault(script);
+        }
+    }
+}
+
+#[test]
+fn with_no_head_an_overloaded_fleet_replaces_no_copy() {
+    for round in [2, 5, 12].map(Duration::from_secs) {
+        let span = Duration::from_secs(50);
+        let swamp =
+            |script: Script, slot| script.at(15.0, Fault::Swamp { place: Place::Node(slot), round, span });
+        let made = (0..24).flat_map(|place| [submit(doubted(leaf(1 + place % 8)), &[], &[]), finish(place)]);
+        let script = with_a_small_driver(8, made.chain([sleep(100.0)])).at(5.0, HEAD_OUTAGE);
+        makes_no_more_copies_than_with_no_fault((1..=8).fold(script, swamp));
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! | `requests` | having another node take a copy, for any purpose |
 //! | `securing` | values with no recipe, which the owner's node keeps |
 //! | `doubted`, `seconds` | which results need a second copy, and where that goes |
+//! | `stand_ins` | the other nodes that have those copies, when one falls silent and no verdict comes |
 //! | `fetching`, `handing_on` | moving second copies to the owner's node, and away from it |
 //! | `dropped`, `missing` | doubted values that only recipes need, and those whose copies may yet turn up |
 //! | `deferring` | the steps of a chain, which mostly need none |
@@ -33,6 +34,7 @@ pub(super) mod restart_points;
 pub(super) mod seconds;
 pub(super) mod securing;
 pub(super) mod slow_sources;
+pub(super) mod stand_ins;
 mod walk;
 
 use super::results::entry::Entry;
@@ -239,6 +241,8 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     replicas::presume_losses(state, &services.cx);
     take_steps(STEPS_PER_TICK, || deferring::step(state, services));
     take_steps(STEPS_PER_TICK, || seconds::step(state, services));
+    stand_ins::tick(state, &services.cx);
+    take_steps(STEPS_PER_TICK, || stand_ins::step(state, services));
     take_steps(STEPS_PER_TICK, || missing::step(state, services));
     fetching::call_off_unwanted(state, services);
     fetching::catch_up(state, services);

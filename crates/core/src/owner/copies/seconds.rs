@@ -81,7 +81,7 @@ struct Effort {
 pub(in crate::owner) enum Goal {
     /// This attempt's outputs wait for the copy.
     Secure(TaskSeq, AttemptId),
-    /// The result is ready, and its second copy is lost or is on the first one's machine.
+    /// The result is ready, and its second copy is lost, is on a silent node, or is on the first one's machine.
     Replace,
     /// This node drains, or needs the room of its second copy.
     Vacate(NodeId),
@@ -211,7 +211,7 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
     let (first, size, copy) = (stored.copies[0], stored.size, state.results.copy(seq, stored.checksum));
     let is_left_with_one = match goal {
         Goal::Vacate(leaving) => services.placement.is_draining(leaving),
-        Goal::Replace => state.results.second(seq).is_none(),
+        Goal::Replace => usable_second(state, seq).is_none(),
         Goal::Secure(..) | Goal::HandOn => false,
     };
     let has_last_resort = last_resorts_left > 0 && is_left_with_one && shortage == Shortage::Room;
@@ -232,7 +232,7 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
         requests::choose(state, seq, search, (asks_left > 0).then_some(first), is_excluded, services);
     let needs_another_machine = match shortage {
         // A second copy that is staying gains nothing by moving within its machine.
-        Shortage::Room => goal == Goal::Replace && state.results.second(seq).is_some(),
+        Shortage::Room => goal == Goal::Replace && usable_second(state, seq).is_some(),
         Shortage::Share => !is_on_owners_machine(first, &services.cx),
     };
     let Some(node) = choice.filter(|it| it.is_apart || !needs_another_machine).map(|it| it.node) else {
@@ -245,6 +245,11 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
     set_due(state, seq, Some(services.cx.now + PATIENCE + slow_copy));
     requests::ask(state, seq, CopyPurpose::Second, node, &mut services.cx);
     true
+}
+
+/// The second copy's node, unless that has [fallen silent](super::stand_ins).
+fn usable_second(state: &OwnerState, seq: Seq) -> Option<NodeId> {
+    state.results.second(seq).filter(|&node| !state.stand_ins.is_silent(node))
 }
 
 /// One machine has many loopback addresses.
@@ -415,6 +420,7 @@ pub(super) fn on_answer(
     if !is_taken || !super::is_listed(state, copy, node) || super::is_first(state, seq, node) {
         return proceed(state, seq, services);
     }
+    state.stand_ins.are_used = true;
     if goal == Goal::HandOn && super::is_first(state, seq, me) {
         // The two change places, so that the owner's copy is a second one, which can move.
         state.results.stored_as(copy).expect("it is listed").copies.put_first(node);
@@ -547,9 +553,9 @@ pub(super) fn on_copy_lost(state: &mut OwnerState, seq: Seq, node: NodeId, servi
 pub(super) fn is_protected(state: &OwnerState, seq: Seq, cx: &Context) -> bool {
     let Some(stored) = state.results.get(seq).and_then(Entry::stored) else { return false };
     let (me, first) = (cx.me.node, stored.copies[0]);
-    let is_enough =
-        |second| second == me || !share_a_machine(first, second, cx) || is_on_owners_machine(first, cx);
-    first == me || state.results.second(seq).is_some_and(|second| second != first && is_enough(second))
+    let is_apart = |second| !share_a_machine(first, second, cx) || is_on_owners_machine(first, cx);
+    let is_enough = |second| second == me || (is_apart(second) && !state.stand_ins.is_silent(first));
+    first == me || usable_second(state, seq).is_some_and(|second| second != first && is_enough(second))
 }
 
 /// Sets about protecting a value that needs it, unless it is protected. One that is being seen to comes here again afterwards.
@@ -562,6 +568,7 @@ fn restore_after(state: &mut OwnerState, seq: Seq, earlier: Option<Effort>, serv
     let (me, stored) = (services.cx.me.node, entry.stored().expect("it needs a precaution"));
     let (first, copy) = (stored.copies[0], state.results.copy(seq, stored.checksum));
     let (is_held, is_finished) = (entry.holds > 0, entry.is_finished());
+    let are_all_silent = stored.copies.iter().all(|&node| state.stand_ins.is_silent(node));
     if state.results.second(seq) == Some(first) {
         state.results.forget_second(seq);
         // Its adoption will check it, and by then a passing error of the disk must be waited out.
@@ -573,7 +580,14 @@ fn restore_after(state: &mut OwnerState, seq: Seq, earlier: Option<Effort>, serv
     if !is_protected(state, seq, &services.cx)
         && !state.seconds.efforts.contains_key(&seq)
         && (is_finished || !state.deferred.has(seq))
+        && !are_all_silent
     {
+        // A silent node's first copy changes places with the second, so that it is the one to be replaced.
+        if let Some(second) = usable_second(state, seq).filter(|_| state.stand_ins.is_silent(first)) {
+            state.results.stored_as(copy).expect("it is listed").copies.put_first(second);
+            state.results.set_second(seq, first);
+            requests::ask(state, seq, CopyPurpose::First, second, &mut services.cx);
+        }
         begin(state, seq, Goal::Replace, earlier, services);
     }
     mark_irreplaceable(state, seq, &mut services.cx);
@@ -585,7 +599,9 @@ fn mark_irreplaceable(state: &OwnerState, seq: Seq, cx: &mut Context) {
     let (first, second, copy) =
         (stored.copies[0], state.results.second(seq), state.results.copy(seq, stored.checksum));
     if first != cx.me.node && second != Some(cx.me.node) {
-        for (node, partner) in [(first, second)].into_iter().chain(second.map(|it| (it, Some(first)))) {
+        let pairs = [(first, second)].into_iter().chain(second.map(|it| (it, Some(first))));
+        // Each try would queue another message for a silent node. It is told when it is back.
+        for (node, partner) in pairs.filter(|&(node, _)| !state.stand_ins.is_silent(node)) {
             cx.send(node, Message::Irreplaceable(IrreplaceableMessage::Mark { copy, partner }));
         }
     }
