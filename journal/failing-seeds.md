@@ -182,7 +182,8 @@ because an overload is recognised only when lateness recurs. The rule now waits 
 Seeds 0 to 3,999 pass. Of 1,500 seeds from 83000000 with `--small-drivers`, only 83000179 failed: a task waited 16 s beside an idle node, as it does without the mend. Of the 3,000 from 82000000, the same four fail as before.
 
 **Seed 82000443 still fails, and does not confirm the mend.** It now stops at about 132 s, before the time at which it showed the loss. A value whose last reference had gone 61 s earlier
-got a replica when one of its nodes fell silent, and that replica was in memory (core-81). The new pings may have brought that suspicion about. The seed takes 28 s, so no case pins it.
+got a replica when one of its nodes fell silent, and that replica was in memory (state-85). The seed takes 28 s, so no case pins it.
+[A second reader](second-readings-for-0.3.md#the-last-four-changes) found that the new pings set this off, that it lasts under 3 s, and that no loss follows.
 
 Two deaths within about 8 s, and the time that the copies take, still lose the value. The oracle's `BothCopiesLost` still does not count time with no head, so only the scripted cases check that.
 

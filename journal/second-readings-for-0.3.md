@@ -118,3 +118,32 @@ A model that wrote none of these five read each, and ran one program against eac
 To compare every variable would close the row, and would refuse the ordinary generator whose objects count or draw in their constructor.
 
 **caller-71 stays.** To raise takes the place of a set's last `pop`, which only CPython's private layout has. The digests, the quick check and the undo would each have to handle it, which is no rule of a few lines.
+
+## The last four changes
+
+A model that wrote none of these read each, and changed no product code.
+
+### A silent node's copy (e8f32f5b): accepted, with a small cost
+
+- **No needed copy was found to be dropped.** The silent node's copy becomes a spare only after another node has taken one. A store may evict that spare later.
+- **No storm or lasting leak was found.** Six scripted cases with no head passed the oracle in 12 timings each. They had four deaths in turn, a node that returns before two deaths, no third node (twice), a release after a replacement, and six pauses of 10 s.
+  The pauses took 95 to 133 requests for 20 values, against 19 with no fault, and at most 43 downloads in all. These cases were not kept. Nothing ran on real processes or in a large fleet.
+- **The commit sets off the failure of seed 82000443, through an older rule (state-85).** `churn.rs` replaces a suspect's replicas, also of values that have been parked, and a new replica arrives in memory.
+
+The seed was replayed three times on a scratch copy, for diagnosis only. The repository's oracle is unchanged, and the seed still fails.
+
+| Change to the copy | Outcome |
+|---|---|
+| A late value is printed, and does not stop the run. | Six replicas, of 500 kB in all, were in memory at the audits from 132 to 134 s, and at no later one. Every other check passed to the end. |
+| The same, and the new pings stop at 127 s, just before that node dies. | No value was late, and every check passed. |
+| That check of memory is left out. | Every other check passed, to 627 s. |
+
+So the earlier failure hides no loss in this seed. The run differs from the one that lost a value, so it does not confirm the mend either. Only the scripted cases do.
+
+### Three changes to the Python layer
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Classes with no `__module__` (3d9f5b9d) | Accepted, from reading | Each changed expression has its old value wherever the old one did not raise, so no stored digest changes. |
+| `imap` (99be1ef8) | Accepted, with a false error | It can only raise, so it decides no value. A redefined helper and a replaced method both raise. But a generator that filters its objects by a method which fills a cache now raises too, and was right just before this commit. That is a new case of ray-81. |
+| `adopt` (27e145ce) | Accepted, from reading | The change only turns `local` into `send` or into a question, and neither hides the driver's value from a task. |

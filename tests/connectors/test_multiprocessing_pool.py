@@ -128,6 +128,15 @@ def price(trade): return trade.value()
 with Pool(2) as pool:
     print(list(pool.imap(price, (Trade.shocked() for _ in range(20)))))
 """,
+    "an iterator may filter its objects by a method that fills a cache": """
+SQUARES = {}
+class Trade:
+    def __init__(self, size): self.size = size
+    def value(self): return SQUARES.setdefault(self.size, self.size**2)
+def price(trade): return trade.value()
+with Pool(2) as pool:
+    print(list(pool.imap(price, (it for it in map(Trade, range(5)) if it.value()))))
+""",
     "join waits for what nobody has read": """
 pool = Pool(2)
 pool.imap(os.mkdir, (f"{GATE}{it}" for it in range(20)))
@@ -154,8 +163,9 @@ _OUTLASTS = "test_a_program_prints_the_same[an iterator's objects outlast a chan
 _OF_FUNCTIONS = (
     "test_a_program_prints_the_same[a global that only an iterator's functions use is that of its start]"
 )
-OPEN_CASES = {_OUTLASTS: "ray-81", _OF_FUNCTIONS: "ray-83"}
-EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called"}
+_FILTERS = "test_a_program_prints_the_same[an iterator may filter its objects by a method that fills a cache]"
+OPEN_CASES = {_OUTLASTS: "ray-81", _FILTERS: "ray-81", _OF_FUNCTIONS: "ray-83"}
+EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called", _FILTERS: "SQUARES has changed"}
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

@@ -368,6 +368,20 @@ print([name(str(it), square.remote, it) for it in range(4)], tenure.get_runtime_
     assert [night.succeed(), night.succeed()] == ["[0, 1, 4, 9] 0", "[0, 1, 4, 9] 4"]
 
 
+@pytest.mark.xfail(reason="state-83")
+def test_names_are_kept_if_only_plain_tasks_read_a_file_that_differs_by_launch(night):
+    """With one CPU, the names are computed by the worker that has read the file."""
+    night.write(
+        START.replace("init()", "tenure.init(resume=RUN, num_cpus=1, object_store_memory=256 << 20)")
+        + """
+FILE.write_text(DAY)
+assert tenure.get(read.remote()) == DAY
+print([name(str(it), square.remote, it) for it in range(4)], tenure.get_runtime_context().loaded)
+"""
+    )
+    assert [night.succeed(DAY="Mon"), night.succeed(DAY="Tue")] == ["[0, 1, 4, 9] 0", "[0, 1, 4, 9] 4"]
+
+
 def test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it(night):
     """Each launch of a submitted script has a folder of its own."""
     night.write(START + 'print(name("path", same.remote, Path(__file__)).exists())')

@@ -154,10 +154,11 @@ def test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on(count_workers, 
     count_workers(SHIFT + textwrap.dedent(source).format(*PASSED_ON[case]))
 
 
-def test_a_number_that_a_task_sets_and_passes_to_a_library_costs_no_worker(count_workers):
-    source = """
+@pytest.mark.parametrize("first", [2000, pytest.param(None, marks=pytest.mark.xfail(reason="state-84"))])
+def test_a_number_that_a_task_sets_and_passes_to_a_library_costs_no_worker(count_workers, first):
+    source = f"""
         import calendar
-        YEAR = 2000
+        YEAR = {first}
         def set_year(year):
             global YEAR
             YEAR = year
