@@ -1,7 +1,9 @@
 # The independent check of 0.3
 
 A model that wrote none of the product listed [what the brief and the manual promise](../check/PROMISES.md), and ran [the recorded check](../check/README.md) against that list.
-The causes given here are model-labelled. The first pass ran while the release was being finished, so that its findings could be fixed. The final pass ran on the release candidate.
+The causes given here are model-labelled. The first pass ran while the release was being finished, so that its findings could be fixed. [The final pass](#the-final-pass) ran on the release candidate.
+
+**The final pass showed no wrong value, no lost result and no leak. The check still exits with 1**, because of errors and waits that have rows. The first pass found one loss of data, in a queue, which is fixed.
 
 ## What was added to the check
 
@@ -27,7 +29,7 @@ Each was read for excuses that the contract does not allow. Each new rule has a 
 
 **A wrong step.** The judge also counted two silences under 0.5 s apart as one, for about ten minutes. The second reader showed that this hid known-60, and it was taken out.
 
-The load changed once more, because the fix of record-51 makes `remote` raise the provisional error for such an input. The load repeats that call, and C30 demands a fault in the 5 s before each such error.
+The load changed once more, because the fix of record-51 makes `remote` raise the provisional error for such an input. The load repeats that call, and C30 demands a silence in the 5 s before each such error, or a dead owner.
 
 ## The first pass
 
@@ -60,3 +62,65 @@ and that probably also ended `handing_nodes`. Those themes ran again with seed 9
 
 The waits of up to 27 s and the two failed drains of [the last check](recorded-check-of-actors.md#with-stretches-on-an-overloaded-machine) did not recur in these runs, which points to that machine's load of 100 to 200.
 Nor did waves-74: the stores were empty after each run with cancels and silent drivers.
+
+## The final pass
+
+It ran on e8f32f5b with seed 9201, eleven runs at once on 24 cores, and took nine minutes. The machine's load reached 105. Those cores were 16% idle on average, and saturated in 8% of the samples. The host took 0.4% of their time.
+The 38 runs had 663 faults, 620,000 recorded runs of tasks, 464,000 reads, and 1.6 million traced steps and calls.
+
+| Runs | Findings |
+|---|---|
+| 26 of the 34 themes | None |
+| `floods_nodes`, `floods_drivers`, `spot_waves` and `actors_nodes` again, on 14 nodes | None |
+| `stalls`, `absences`, `partitions`, `flapping` | record-51 |
+| `owners` | record-51, and the check's own bug |
+| `feature_drivers` | check-81, and the check's own bug |
+| `programs` | check-82 |
+| `etcd_outages` | U2 |
+| `owners` again, with the check mended | record-51 |
+| `feature_drivers` again, with the check mended | record-51 and check-81 |
+| `feature_drivers` with seed 9202, with the check mended | check-81 and H1 |
+
+### What broke
+
+| Finding | Evidence and cause |
+|---|---|
+| record-51 | A task was given a handle inside a list, during the silence in which its driver had unpickled it. The task raised `OwnerLostError` after the owner was back. The row says so. |
+| check-81 | A driver read such a handle of a dead owner during its own cut of 30 s, and got `OwnerLostError` after 26 s, in both runs of seed 9201. With seed 9202, `pickle.loads` took 15 s, in 5 s of which the driver was deaf. From reading, a load waits while its driver hears nobody, and a read now loads the name again. |
+| check-82 | Two nodes were silent for 2 and 5 s under a tree of nested tasks, so parts of it ran twice. The driver had the right value at 64.1 s. From 65.1 to 66.6 s, seven attempts that no longer counted got `TaskCancelledError` from `get`, where the manual says that such an attempt is killed. |
+| U2 | The judge is too strict. A node's new process had started while etcd was paused, so it had never joined. The head answered without it, a fraction of a second before it did join. |
+| H1 | The history listed a driver as running 70 s after it had lost power. The head was mute for 30 s from just before that verdict was due, and gave it 19 s after it could decide again, which was under 2 s after the question. The manual allows that delay, and the judge does not. |
+| The check's own bug | `remote` raised `OwnerLostError` for an input whose owner had really died. That is right, but the load from the first pass repeated the call for ever, and its new rule knew only silences. So C30 and U1 broke. The load now stops 6 s after the last silence, and the rule accepts a dead owner. Judged again, the two records keep only the U1 of that endless loop, beside the findings above. |
+
+The rules U2 and H1 were left as they are. That `OwnerLostError` goes on saying "not confirmed" after the head's verdict on a silent driver, since such a driver may return.
+
+### Each promise
+
+These are the 34 themes on six nodes, and the three later runs where they broke something. [The list](../check/PROMISES.md) explains the ids. A number is how many cases were judged in the 34.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** by record-51 | B1, U1, U3, C2, C4, C5, C30 and D1. Each case was an error, and not a value. |
+| **Broken** by check-81 | B4 |
+| **Broken** by check-82 | B1, U1, C14 and C20, only inside attempts that no longer counted |
+| **Refused by the judge**, where the manual allows it | U2 and H1, once each |
+| Held: the brief | B2 (65,576), B3 (6,484), B5 (1,627,527), B6 (2), B7 (121), B8 (2), B9 (305), B10 (252,520), B11 (213) |
+| Held: tasks and handles | C1 (487), C6 (447), C7 (118), C8 (2,310), C9 (1), C11 (12,400), C12 (435), C13 (12,692), C15 (6,240), C16 (1,176), C17 (257), C21 (50,980), D2 (6,286), D4 (213,662), D9 (641), F1 (1,146) |
+| Held: members and disks | C18 (204), C28 (6,179), D3 (293), D5 (142), D6 (299), D8 (46,623), D10 (78,020), D15 (1,356), D16 (1,627), D21 (13) |
+| Held: batches, generators and files | T1 (1,002), T2 (110), S1 (608), S2 (206), K1 (980), W1 (928), W2 (1,872), W3 (1,425), F2 (5,096) |
+| Held: actors | A1 (1,844), A2 (35,439), A3 (539), A4 (37,805), A5 (27), A6 (254), A7 (7,552), A8 (325), A9 (979), A10 (237), A11 (17,005), A12 (231), A13 (4), A14 (205), A15 (6,031) |
+| Held: hand-over, stretches and bundles | V1 (964), X1 (2,544), X2 (187), X3 (1,667), X4 (757) |
+| Held: overnight jobs and sharing | R1 (4,758), R2 (1,076), R3 (494), J1 (20), O1 (39), O2 (21), O3 (342), O4 (3), P1 (477), P2 (14), P3 (14,543), D29 (546,021), G1 (1,721) |
+
+### Not exercised
+
+Every judged promise had at least one case, but B6, B8, C9, A13 and O4 had under five. A5 and A14 held here, but nothing was changed for the first pass's findings under A5 and known-60, so they can break again.
+In the 38 runs, 19 provisional errors were not judged, because their reader died before it could read again.
+
+No judge covers the subjects in [the list's last table](../check/PROMISES.md#promised-and-not-judged-here). These are the ones that matter most for this release:
+
+- State, sent code, certificates and scaling.
+- Most rules for a relaunch, among them those of 7ec0051a. The check has only a function that changes nothing, and one that appends to a file.
+- e8f32f5b's own subject, the copies of a kept result whose owner is short of room.
+- How soon a small job's task starts, and how far back a replica lets a rebuild go. Only the bound on overbooking, and the values of slow chains, are judged.
+- Real machines, and clusters of more than 14 nodes.
