@@ -33,7 +33,7 @@ Chains were up to a tenth faster, and stress was no faster. The runtime's CPU in
 The caller is busy for three quarters of the time, so the loop is fed a few calls at a time. It probably spends what it saves on more turns, which was not profiled.
 
 **A wrong guess.** The design landed before this comparison, because in one run on 24 nodes a links' thread had done a quarter of the work. We took that for work that had left the loop, and most of it seems to be new.
-It can pay only where the loop is the bound and has thousands of links. If a run at full size shows no gain either, revert 3760f05a.
+We then expected it to pay only with thousands of links, and to be reverted. That was wrong too: [on 192 real cores](the-main-job-at-0.3.md) the threads gain about 7% for a third more CPU in the driver, so they stay.
 
 ## What stands in the way
 

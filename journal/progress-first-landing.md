@@ -61,7 +61,7 @@ Several new generated tests and simulator cases were not run without their fixes
 
 ## Costs
 
-[The figures](../docs/performance.md#since-020) compare the whole landing with e24b8baa. No fix was timed against its own parent.
+[The figures](figures-before-0.3.md#since-020) compare the whole landing with e24b8baa. No fix was timed against its own parent.
 Saving 50,000 names went from 8 s (5 to 8) to 15 s (12 to 15), and resuming past them from 2.4 s (2.3 to 2.5) to 12.4 s (11.2 to 12.4). So `overnight.py million` will miss its goal of 30 s.
 A tester timed a checkpoint of a map over 500,000 dataclasses once, at 28 s for 2.5 s. The two full runs took 31 and 27 minutes, and `make durations` is due.
 

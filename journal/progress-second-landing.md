@@ -50,7 +50,7 @@ Nearly half of these 109 were regressions from our own fixes. Most are mended or
 
 ## Costs
 
-[The figures](../docs/performance.md#since-020) compare ddc919b7 with e24b8baa. [Every run](costs-of-the-second-stage.md) is kept, with a series against the first stage. No fix was timed against its own parent. These come from a busy machine:
+[The figures](figures-before-0.3.md#since-020) compare ddc919b7 with e24b8baa. [Every run](costs-of-the-second-stage.md) is kept, with a series against the first stage. No fix was timed against its own parent. These come from a busy machine:
 
 - A checkpoint takes the driver 2 to 13 times as long as in 0.2.0. With a growing dict it takes up to 75 times as long, and that is quadratic.
 - An empty task with a per-worker object took 130 to 145 µs, and 67 µs in 0.2.0.

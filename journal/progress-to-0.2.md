@@ -2,7 +2,7 @@
 
 ## Where the issues stand
 
-[The figures](../docs/performance.md) has the measurements from a quiet machine.
+[The figures](figures-before-0.3.md) has the measurements from a quiet machine.
 
 | Issue | Landed | Left |
 |---|---|---|

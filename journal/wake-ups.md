@@ -4,7 +4,7 @@ Once the check of the caller's state was cheap, an empty task cost about 75 µs 
 Much of the cost was for each *turn* and not for each task: a write, a wake-up, and a pass through the node's loop with cold caches.
 
 The figures are from four cores of a 32-core virtual machine that other work kept busy. They are each thread's CPU time from `/proc`, with the two builds run in turn.
-The same build varied by a quarter from minute to minute, so the counts of wake-ups are better evidence than the times. [The figures](../docs/performance.md) are from a quiet machine.
+The same build varied by a quarter from minute to minute, so the counts of wake-ups are better evidence than the times. [The figures](figures-before-0.3.md) are from a quiet machine.
 
 ## Held outcomes
 

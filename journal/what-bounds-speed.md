@@ -4,7 +4,7 @@ On a quiet machine with 32 cores, seven of the 97 cases of `acceptance/breadth.p
 The main job with steps of 0.2 ms had 0.49 of its limit for a goal of 0.60, and the job on reference data took 1.23 times its limit for a goal of 1.15. This page has the profile of each.
 
 Unless they are called quiet, the figures are from four cores of a busy virtual machine, and from a build without LTO. Runs of one build differed by up to a half.
-[The performance page](../docs/performance.md) has the release's figures.
+[The performance page](figures-before-0.3.md) has the release's figures.
 
 ## A limit that is a true bound
 
