@@ -92,6 +92,8 @@ The 38 runs had 663 faults, 620,000 recorded runs of tasks, 464,000 reads, and 1
 | H1 | The history listed a driver as running 70 s after it had lost power. The head was mute for 30 s from just before that verdict was due, and gave it 19 s after it could decide again, which was under 2 s after the question. The manual allows that delay, and the judge does not. |
 | The check's own bug | `remote` raised `OwnerLostError` for an input whose owner had really died. That is right, but the load from the first pass repeated the call for ever, and its new rule knew only silences. So C30 and U1 broke. The load now stops 6 s after the last silence, and the rule accepts a dead owner. Judged again, the two records keep only the U1 of that endless loop, beside the findings above. |
 
+A second reader accepted that mend, from reading, and found it wider than it need be. The rule now accepts a refusal only for a top-level argument that the caller had unpickled.
+
 The rules U2 and H1 were left as they are. That `OwnerLostError` goes on saying "not confirmed" after the head's verdict on a silent driver, since such a driver may return.
 
 ### Each promise
