@@ -191,3 +191,33 @@ Two deaths within about 8 s, and the time that the copies take, still lose the v
 
 The program that showed waves-74 was not kept. A new one ran 40 times on three nodes, each time with three waves of 60 uneven chains, plain and forced cancels, and a pause of the driver of 2 to 24 s in each wave.
 In 24 runs the pause came at a random moment, also while the driver was submitting. Every value that was read was right, the stores were empty within 4 s, and no audit repaired anything.
+
+## The release's run
+
+From 84000000, 2,000 seeds of each of the ten kinds ran on e8f32f5b, and 24 failed. None failed with `--accounts`, `--dormant` or `--stretches`.
+All 24 fail the same check, for the same result, on a simulator that was built before that commit. So e8f32f5b brought none of them.
+
+A reader who wrote none of the code traced 13 of them from their replays. The verdicts are model-labelled, and nothing was changed to confirm one. No code, oracle or exemption has changed, so all 24 still fail.
+None of the 13 shows a wrong value, or the loss of a kept result. A run stops at its first violation, so it says nothing about what would have followed.
+
+| Seeds | What happened | What is wrong | Covered by |
+|---|---|---|---|
+| 84001613 plain, and with `--actors`, `--doubts` and `--small-drivers` | **An ordinary result could no longer be read.** The only node of its platform drained, and the node that took its one copy then crashed. Rebuilds on another platform differed, so the read raised the provisional error for an unlike platform. | The oracle counts a platform as gone only after a verdict, and this node was still draining. | The limit known-7, and [unlike machines](../docs/failing-nodes.md#unlike-machines) |
+| 84001731 and 84001752 with `--actors` | An actor's constructor submitted a task and dropped its handle. The node was paused for over 20 s, and its timer killed the actor before that task had run. | Promise 5 excepts a task whose submitter dies first. The oracle seems to take the killed actor's table for one that its node keeps. | [That exception](../docs/guarantees.md#promise-5-a-task-never-runs-or-its-result-has-two-values) |
+| 84001710 with `--twins` | A twin could not be confined at 136 s, and its lender's node had crashed silently. So many nodes crashed that the head held its verdicts until 384 s. The run was called stuck about 5 s later. | Probably the runtime waits out a lease of 26 s after the verdict, as in 61000392. **The run ends before that lease, so a hang is not ruled out.** | twins-52, waves-71 |
+| 84001864 with `--writers` | **Two attempts overlapped.** A task's node crashed, and its driver was paused and declared dead. When the driver returned, a node resumed the old attempt's pending grandchild. The retry began 0.1 s later, while that grandchild ran. | The runtime. The cause differs from the one that was traced for core-83. | core-91 |
+| 84001021 with `--actors` | An actor's node crashed silently during its drain, and the only other node was draining too. The owner reported the actor as starting, as it does for a move. A driver's unsent call had waited 10.2 s when the run stopped. | The two disagree. `lives::find` intends that a move fails no call, and the oracle wants an error within 10 s of the crash. | core-94 |
+| 84001996 with `--actors` | A task had been sent to two dead nodes, and ran on a third. Its parent was cancelled without `force`. The owner sent `GiveUp` with the cancel, so the worker was killed and not interrupted. | The runtime, since `cancel` promises a `KeyboardInterrupt`. | core-93 |
+| 84001374 with `--actors` | A node's disk was full from 8 s to 51 s. At 43 s an actor there returned 1 KiB, and the call failed at once with a full store. The report says that the disk was not full, but the check that failed is that the error came too early. | The runtime, since such a call should wait for 5 minutes. Why it did not wait was not traced. | core-92 |
+| 84001978 with `--actors` | A value of 64 KiB was still held, and pinned in memory, 48 s after its last reference. The head had been paused for 51 s, and gave a verdict just before the check. | It is not known. The holder was not found. | core-81 |
+| 84001151 with `--twins` | A worker crashed each time that its task had returned handles, and the task failed with `ObjectFreedError`. | The runtime names the wrong cause, as in 81000910. | core-82 |
+
+In two of the runs of 84001613, the plain one and that with `--doubts`, the owner's `Free` reached the draining node after the heir had crashed. The owner had dropped that copy from its list when the heir confirmed its own, and such messages wait for up to `FREE_WITHIN`.
+Taking back an unsent `Free` might have saved the value in those two. That was not tried.
+
+The other 11 were not traced. Their reports look like those of core-81 and seeds-52.
+
+| Seeds | The report |
+|---|---|
+| 84001504 plain. With `--generators` 84000408. With `--small-drivers` 84000074 and 84000673. With `--twins` 84000875, 84001066, 84001165 and 84001269. | A task waited 6 to 27 s beside a node with room. |
+| With `--generators` 84001206 and 84001707. With `--twins` 84001302. | A result that takes no memory counted as held after 30.5 to 48 s. |
