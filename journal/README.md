@@ -159,6 +159,7 @@ A page describes the code as it was when the page was written, and [the manual](
 
 | Page | Decision or finding |
 |---|---|
+| [speed-at-0.3](speed-at-0.3.md), [figures-before-0.3](figures-before-0.3.md) | Each goal for speed with its roofline and its gap, and the figures of earlier releases. |
 | [the-main-job-at-0.3](the-main-job-at-0.3.md) | The main job of 0.3.0 on 192 and 1,000 real cores. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |
 | [where-the-time-goes-with-stretches](where-the-time-goes-with-stretches.md), [a-fleet-replaced](a-fleet-replaced.md) | The main job on 192 real cores after the owner's redesign, and a spot fleet that is replaced under a job. |
@@ -243,6 +244,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [model-check](model-check.md) | The holding protocol in every interleaving. |
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
+| [independent-check-of-0.3](independent-check-of-0.3.md) | The recorded check of 0.3.0, with the verdict on each promise. |
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
 | [recorded-check-of-actors](recorded-check-of-actors.md) | A new tester's record of actors, generators and hand-over under faults. |
 | [owed-checks](owed-checks.md) | The checks that 0.2.0 shipped without, as far as they have been run since. |
