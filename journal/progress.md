@@ -27,11 +27,11 @@ This is the state of release 0.3.0, at the end of the four stages after b2aa64cc
 | Issue | Goal | Figure |
 |---|---|---|
 | 83 | 100,000 new seeds pass. | 24 of 20,000 fail on the last code. Earlier in the stage, 37 of 30,000 did. |
-| 83 | The owed model checks finish. | Three of six did, and broke nothing. |
+| 83 | The owed model checks finish. | Four of six did, and broke nothing. |
 | 84 | No silent difference in 20,000 calls of the fork oracle | **Met.** There was none in 60,012, which ran before the last six commits to the task model. |
 | 84 | 23 of 30 ordinary cases run unchanged, and all after `adopt`. | **24**, and 28. They were not timed beside Ray again. |
 | 84, 85 | The task model is 4,000 lines smaller, and `_resume` with `_worker` 2,500. | Both are larger. The second has 10,042 lines, against 8,796. |
-| 86 | CI takes 15 minutes. | See the runs below. There is still more than one harness. |
+| 86 | CI takes 15 minutes. | It takes 21.4, so that is missed. There is still more than one harness. |
 | 87 | The main job reaches 0.94 of its limit on 32 cores, and 0.65 with short steps. | 0.874 and 0.459. b2aa64cc has 0.857 and 0.435, and 113c2480 has 0.836 and 0.526. |
 | 87 | It reaches 0.88 on 192 real cores, and on 1,000. | 0.66, and 0.71 to 0.78 |
 | 87 | The owner takes 5 µs a step. | 16 µs, and 8 in its links' threads |
@@ -75,7 +75,7 @@ The failing seeds are these. Plain: 84001504 and 84001613. The second also fails
 With `--generators`: 84000408, 84001206 and 84001707. With `--actors`: 84001021, 84001374, 84001731, 84001752, 84001978 and 84001996. With `--twins`: 84000875, 84001066, 84001151, 84001165, 84001269, 84001302 and 84001710.
 [The page on seeds](failing-seeds.md) has the earlier ones that still fail.
 
-The model checks ran on 78233d7d. `silence rejoin` finished with 1.2 million states, and the two `four-roles` with 48 and 101 million. `silence results` ran out of its 9 GB after 29 minutes, and `silence nested` and `silence third-party` were stopped after 33. The planted bugs were not run again.
+The model checks ran on 78233d7d. `silence rejoin` finished with 1.2 million states, `silence third-party` with 194 million, and the two `four-roles` with 48 and 101 million. `silence results` ran out of its 9 GB after 29 minutes, and `silence nested` was stopped after 33. The planted bugs were not run again.
 
 ## CI
 
@@ -87,6 +87,8 @@ The first full run was on 78233d7d, and took 21.5 minutes. 13,872 cases passed, 
 | The pinned protocol | The timeline's new spans had not been pinned. The protocol is now 26. |
 | The chart's test | It looked for `tenure` on the `PATH`. |
 | A limit's program | The product now guards the file that it emptied, so the program hides that file's name better. |
+
+**The second full run passed.** It was on 6b6d67b5, in a fresh clone with nothing else running, and took 21.4 minutes for 13,895 cases. Only this page has changed since.
 
 The slow-disk test that the last stage left untraced showed no fault in the product. Its `strace` had slowed every system call, and it now delays only writes. That this caused the timeout is inferred.
 [The second readings](second-readings-for-0.3.md) have the verdict on that change, and on the other fault tests and oracles that changed.
