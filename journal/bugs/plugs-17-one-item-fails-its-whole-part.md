@@ -1,0 +1,17 @@
+# plugs-17: one item fails its whole part
+
+## How it showed
+
+A tester of pools and connectors found it. An item of `f.map` raises a `BaseException` that is no `Exception`, and its whole part fails.
+
+## Cause
+
+A part catches only `Exception` and `CancelledError` for each item.
+
+## Fix
+
+None has been built yet.
+
+## Tests
+
+`plugs_17_`.

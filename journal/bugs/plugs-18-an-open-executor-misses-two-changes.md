@@ -1,0 +1,17 @@
+# plugs-18: an open executor misses two changes
+
+## How it showed
+
+A tester of pools and connectors found it. The script replaces a function's `__code__`, or changes an enum member's list, while an `Executor` is open. Later calls have the old ones.
+
+## Cause
+
+A pool sends a function's code and an enum's values only once.
+
+## Fix
+
+None has been built yet.
+
+## Tests
+
+`plugs_18_`.

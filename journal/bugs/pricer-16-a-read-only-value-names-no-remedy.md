@@ -1,0 +1,17 @@
+# pricer-16: a read-only value names no remedy
+
+## How it showed
+
+A tester of pricing code found it. A task writes to an array or a frame that it was given. The `ValueError` says that it is read-only, and names no remedy.
+
+## Cause
+
+Values arrive as read-only views at any size, and nothing adds advice to NumPy's error.
+
+## Fix
+
+None has been built yet.
+
+## Tests
+
+`small_frame_from_get_may_be_edited`.

@@ -1,0 +1,17 @@
+# reports-8: a pool feeds a dead actor
+
+## How it showed
+
+A tester of pools, queues and serializers found it. An `ActorPool` keeps giving calls to an actor that has died, so most calls fail.
+
+## Cause
+
+The pool makes an actor idle again whatever its call's outcome, and a dead one answers first.
+
+## Fix
+
+None has been built yet.
+
+## Tests
+
+`calls_to_an_actor_that_has_died`.
