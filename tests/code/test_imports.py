@@ -283,6 +283,25 @@ def test_a_new_worker_gets_the_version_that_the_node_has_now(cluster, library, t
     assert in_new_job(cluster, "VERSION") == 20
 
 
+def test_a_checkouts_module_is_preloaded_though_python_saves_its_bytecode(cluster, library, tmp_path):
+    (folder := tmp_path / "checkout").mkdir()
+    (folder / "library.py").write_text("import os\n_IMPORTED_BY = os.getpid()")
+    cluster.add_node(cpus=2, prefix=["env", "PYTHONDONTWRITEBYTECODE=", *preloading("library", folder)])
+    cluster.wait_for_nodes()
+    assert in_new_job(cluster, IS_PRELOADED)
+    assert list(folder.glob("__pycache__/library.*.pyc"))
+
+
+def test_the_nodes_log_says_why_a_worker_does_not_use_the_preloaded_modules(cluster, library):
+    library.write("VERSION = 1")
+    node = library.add_node()
+    assert in_new_job(cluster, IS_PRELOADED)
+    library.write("VERSION = 20")
+    assert not in_new_job(cluster, IS_PRELOADED)
+    reason = f"because {library.folder}/library.py has changed"
+    assert reason in node.log.read_text()
+
+
 def test_the_driver_is_warned_of_another_version_of_a_preloaded_package(
     cluster, library, tmp_path, monkeypatch
 ):

@@ -43,7 +43,7 @@ _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 # SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
 _HARMLESS_CALLERS = {"multiprocessing.process", "scipy.stats._distribution_infrastructure", "tempfile"}
 _PASS_CALLS_ON = {__name__, "posixpath", "random", "secrets", "tenure._values.streams", "uuid"}
-_PASS_CALLS_ON |= {"pathlib", "pathlib._abc", "pathlib._local"}
+_PASS_CALLS_ON |= {"genericpath", "pathlib", "pathlib._abc", "pathlib._local"}
 _UNREPEATABLE_EVENTS = {
     "os.system": "runs a program",
     "socket.connect": "connects to a server",
@@ -74,18 +74,35 @@ class Preloaded:
         self._files = LoadedFiles()
         specs = {name: local.spec_of(name) for name in _top_level(sys.modules) - _top_level(before)}
         self._origins = {name: spec and spec.origin for name, spec in specs.items()}
+        self._nodes_log = os.dup(2)  # A worker's own standard error goes to its driver.
 
     def suits(self, setup: Setup, want: Callable[[str], bytes]) -> bool:
         """If not, the job's worker must restart. `want` asks the driver, with `_code.sender`'s keys."""
-        if setup.replaced_modules or not self._is_current() or self._is_hidden_by_shared_folders(setup):
-            return False
-        if not self._origins.keys().isdisjoint(json.loads(want("runtime_env_names"))):
-            return False
-        candidates = sorted(self._origins.keys() & json.loads(want("names")))
-        if any(Source.decode(want(f"module/{name}")) is not None for name in candidates):
-            return False
+        with open(self._nodes_log, "w", errors="backslashreplace") as log:
+            if (reason := self._why_unsuitable(setup, want)) is not None:
+                print(f"tenure: a worker does not use the preloaded modules, because {reason}.", file=log)
+        return reason is None
+
+    def _why_unsuitable(self, setup: Setup, want: Callable[[str], bytes]) -> str | None:
+        if setup.replaced_modules:
+            return f"its job has its own {', '.join(sorted(setup.replaced_modules))}"
+        if changed := self._files.changed() + self._inputs.changed():
+            return f"{changed[0]} has changed since they were imported"
+        if self._packages != _installed():
+            return "the node's packages have changed since they were imported"
+        if self._is_hidden_by_shared_folders(setup):
+            return "a folder on its driver's path has a module with the name of one of them"
+        if hidden := sorted(self._origins.keys() & json.loads(want("runtime_env_names"))):
+            return f"its job's runtime_env has a module {hidden[0]}"
+        for name in sorted(self._origins.keys() & json.loads(want("names"))):
+            if Source.decode(want(f"module/{name}")) is not None:
+                return f"its driver sends {name}"
         variables = json.loads(want(questions.key_of("import_variables", self._modules, self._loaded)))
-        return variables is not None and all(it in self._checksums_of(name) for name, it in variables)
+        if variables is None:
+            return "its driver has not imported them all under the node's conditions"
+        if differing := [name for name, it in variables if it not in self._checksums_of(name)]:
+            return f"its driver imported them with another value of ${differing[0]}"
+        return None
 
     def restore_environment(self) -> None:
         """A module may have set variables as it was imported."""
@@ -96,10 +113,6 @@ class Preloaded:
         """Before the imports and after them. The driver's own imports have made the same changes."""
         values = self._environment.get(variable), os.environ.get(variable)
         return [None if it is None else checksum(os.fsencode(it)) for it in values]
-
-    def _is_current(self) -> bool:
-        is_stale = self._files.have_changed() or self._inputs.have_changed()
-        return not is_stale and self._packages == _installed()
 
     def _is_hidden_by_shared_folders(self, setup: Setup) -> bool:
         """A worker imports from a folder of the driver's that it can see, even what is never sent."""
@@ -124,8 +137,8 @@ class LoadedFiles:
         self._files = {spec.name: spec.origin for spec in specs if spec.has_location and spec.origin}
         self._stamps = _stamps(self._files)
 
-    def have_changed(self) -> bool:
-        return _stamps(self._files) != self._stamps
+    def changed(self) -> list[str]:
+        return [self._files[name] for name, now in _stamps(self._files).items() if now != self._stamps[name]]
 
 
 class _Inputs:
@@ -169,16 +182,25 @@ class _Inputs:
                     self._note_path(path)
                 self._is_importing = False
 
-    def have_changed(self) -> bool:
-        return _stamps({path: path for path in self._stamps}) != self._stamps
+    def changed(self) -> list[str]:
+        now = _stamps({path: path for path in self._stamps})
+        return [path for path, stamp in self._stamps.items() if now[path] != stamp]
+
+    def _importing_caller(self) -> str | None:
+        """The module that has made the observed call, if that call is part of an import.
+
+        The runtime looks at files, the directory and the arguments around each import. Those are no inputs
+        of the module, and some of them change at once, as its folder does when Python saves its bytecode.
+        """
+        if not self._is_importing:
+            return None
+        callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
+        caller = next(str(it) for it in callers if it not in _PASS_CALLS_ON)
+        return None if caller.startswith("tenure.") else caller
 
     def _note_unrepeatable(self, what: str) -> None:
-        if self._is_importing:
-            callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
-            caller = next(str(it) for it in callers if it not in _PASS_CALLS_ON)
-            # The runtime itself notes the directory and the arguments around each import.
-            if caller not in _HARMLESS_CALLERS and not caller.startswith("tenure."):
-                self.unrepeatable.add(f"{what} (in {caller})")
+        if (caller := self._importing_caller()) is not None and caller not in _HARMLESS_CALLERS:
+            self.unrepeatable.add(f"{what} (in {caller})")
 
     def _note_event(self, event: str, args: tuple[Any, ...]) -> None:
         if not self._is_importing:
@@ -192,7 +214,7 @@ class _Inputs:
                 self._note_path("." if args[0] is None else args[0], is_listed=event != "open")
 
     def _note_path(self, path: Any, is_listed: bool = False) -> None:
-        if not self._is_importing:
+        if self._importing_caller() is None:
             return
         with contextlib.suppress(OSError, TypeError, ValueError):  # The call itself is about to fail.
             path = posix.readlink(f"/proc/self/fd/{path}") if isinstance(path, int) else os.fsdecode(path)
