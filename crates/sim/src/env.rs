@@ -14,6 +14,7 @@ use crate::plan::{Pace, Part, Sickness};
 use crate::recording::Recordings;
 use crate::story::Story;
 use crate::troubles::{Site, Troubles};
+use crate::violation::{Checked, Violation};
 
 pub struct Env {
     pub agenda: Agenda,
@@ -25,6 +26,8 @@ pub struct Env {
     pub sick: Vec<(NodeId, Sickness, Time)>,
     pub coverage: Coverage,
     pub exemptions: Exemptions,
+    /// The first time limit that the run has broken.
+    pub first_late: Option<Violation>,
     /// Only a replay pays for one.
     pub story: Option<Story>,
     pub recordings: Option<Recordings>,
@@ -62,6 +65,14 @@ impl Env {
 
     pub fn chance(&mut self, probability: f32) -> bool {
         probability > 0.0 && self.rng.f32() < probability
+    }
+
+    /// Records the outcome of a check of a time limit. The run goes on, or a hang would be reported as a short wait.
+    pub fn note_if_late(&mut self, checked: Checked) {
+        if let (Err(violation), None) = (checked, &self.first_late) {
+            self.announce(Site::Head, format_args!("the run goes on after {violation}"));
+            self.first_late = Some(violation);
+        }
     }
 
     /// Records something that concerns only the results that it names.

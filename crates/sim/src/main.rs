@@ -66,6 +66,9 @@ struct Kind {
     /// Add chains whose handles are dropped at once, or floods of short calls.
     #[arg(long)]
     stretches: bool,
+    /// Mix several of the other kinds, differently for each seed.
+    #[arg(long)]
+    mixed: bool,
 }
 
 impl Kind {
@@ -80,6 +83,7 @@ impl Kind {
             Self { dormant: true, .. } => Plan::with_dormant_tasks,
             Self { twins: true, .. } => Plan::with_twins,
             Self { stretches: true, .. } => Plan::with_stretches,
+            Self { mixed: true, .. } => Plan::mixed,
             _ => Plan::from_seed,
         }
     }

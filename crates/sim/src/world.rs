@@ -55,6 +55,7 @@ impl<'plan> World<'plan> {
                 sick: Vec::new(),
                 coverage,
                 exemptions: Exemptions::default(),
+                first_late: None,
                 story,
                 recordings: None,
             },

@@ -604,7 +604,7 @@ impl Oracle {
     ) -> Checked<ResultId> {
         let read = self.reads.remove(&(reader, request)).expect("it was asked");
         self.active_at = env.now();
-        self.check_deadline(reader, &read, env)?;
+        env.note_if_late(self.check_deadline(reader, &read, env));
         match got {
             Got::Expired => env.coverage.count("get: expired"),
             Got::Failed(failure) => {

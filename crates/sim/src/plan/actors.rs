@@ -20,7 +20,10 @@ const LATEST: Pick = Pick::Recent(0);
 impl Plan {
     /// The same cluster and faults as the seed's own plan, and a few more. One in three keeps that plan's programs too.
     pub fn with_actors(seed: u64) -> Self {
-        let (mut plan, rng) = (Self::from_seed(seed), &mut Rng::with_seed(!seed));
+        Self::add_actors(Self::from_seed(seed), &mut Rng::with_seed(!seed))
+    }
+
+    pub(super) fn add_actors(mut plan: Self, rng: &mut Rng) -> Self {
         let (workload, keeps_programs) = (Workload::new(rng), rng.u8(..3) == 0);
         for program in plan.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
             let threads = (0..rng.usize(1..=2)).map(|_| Step::Fork(Vec::new(), workload.thread(rng).into()));

@@ -8,7 +8,10 @@ use super::{Plan, Step};
 impl Plan {
     /// The same cluster, faults and tasks as the seed's own plan.
     pub fn with_dormant_tasks(seed: u64) -> Self {
-        let (mut plan, rng) = (Self::from_seed(seed), &mut Rng::with_seed(!seed));
+        Self::add_dormant_tasks(Self::from_seed(seed), &mut Rng::with_seed(!seed))
+    }
+
+    pub(super) fn add_dormant_tasks(mut plan: Self, rng: &mut Rng) -> Self {
         let longest = one_of(rng, &[3, 8, 20]);
         for program in plan.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
             let (mut steps, mut rest) = (Vec::new(), &program[..]);

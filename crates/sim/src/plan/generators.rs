@@ -18,7 +18,11 @@ impl Plan {
     /// The same cluster and faults as the seed's own plan. One in four has doubted values.
     pub fn with_generators(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(!seed);
-        let mut plan = if rng.u8(..4) == 0 { Self::with_doubts(seed) } else { Self::from_seed(seed) };
+        let plan = if rng.u8(..4) == 0 { Self::with_doubts(seed) } else { Self::from_seed(seed) };
+        Self::add_generators(plan, rng)
+    }
+
+    pub(super) fn add_generators(mut plan: Self, rng: &mut Rng) -> Self {
         let share = one_of(rng, &[0.1, 0.3, 0.7]);
         for program in plan.nodes.iter_mut().filter_map(|node| node.driver.as_mut()) {
             *program = rewrite(rng, program, share);

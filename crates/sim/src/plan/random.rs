@@ -40,7 +40,36 @@ impl Plan {
 
     /// The same plan, in which each driver has an account with a random priority, and perhaps a cap that any one task fits.
     pub fn with_accounts(seed: u64) -> Self {
-        let (plan, mut rng) = (Self::from_seed(seed), Rng::with_seed(!seed));
+        Self::add_accounts(Self::from_seed(seed), &mut Rng::with_seed(!seed))
+    }
+
+    /// A plan of any basic kind, to which each of the other kinds is added in half of the seeds.
+    pub fn mixed(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed ^ 0x3173);
+        let (mut plan, has_doubts) = match rng.u8(..5) {
+            0 => (Self::with_doubts(seed), true),
+            1 => (Self::with_small_drivers(seed), true),
+            2 => (Self::with_writers(seed), false),
+            _ => (Self::from_seed(seed), false),
+        };
+        if rng.bool() {
+            plan = Self::add_stretches(plan, rng, has_doubts, seed % 3 == 1);
+        }
+        for add in [
+            Self::add_generators,
+            Self::add_actors,
+            Self::add_twins,
+            Self::add_dormant_tasks,
+            Self::add_accounts,
+        ] {
+            if rng.bool() {
+                plan = add(plan, rng);
+            }
+        }
+        plan
+    }
+
+    fn add_accounts(plan: Self, rng: &mut Rng) -> Self {
         let largest = plan.nodes.iter().map(|node| node.resources.cpu).max();
         let drivers = plan.nodes.iter().enumerate().filter(|(_, node)| node.driver.is_some());
         let accounts = drivers.map(|(slot, _)| {
