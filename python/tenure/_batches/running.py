@@ -22,9 +22,11 @@ from tenure._batches.loading import load_items
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, errors_of_items, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._functions import loaded
+from tenure._inspection import refusal
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
-from tenure._state import draws
-from tenure._state.surroundings import directory, leftovers
+from tenure._state import call_record, draws
+from tenure._state.surroundings import directory
+from tenure._state.surroundings.cached_entries import StaleEntryError
 from tenure._values import set_orders
 from tenure.exceptions import GetTimeoutError
 
@@ -99,16 +101,24 @@ class _Run:
         began, self._handles, self._isolation = time.perf_counter(), handles, Isolation()
         shared = [*filter(self._sharing.may_change, map(self._given.get, self._shared_keys()))]
         fixed = FixedArguments(shared) if shared else None
+        if fixed:
+            call_record.watch_effects()
         has_moved = directory.has_task_moved
         self._run(
             self._with_keywords(), has_moved if fixed is None else lambda: has_moved() or fixed.have_changed()
         )
         if fixed and fixed.were_written_unseen():
+            if call_record.has_had_effect(in_any_item=True):
+                refusal.report_here()
+                refusal.refuse(
+                    f"Native code in {self._name} has written to a read-only fixed argument, "
+                    "so later items may have seen that. Copy the array in the function."
+                )
             self._start_again()
         self._run(self._call_with_copies, None)
         if loaded.attempt.is_rebuild:
             self._retry_failures()
-        seconds = max(time.perf_counter() - began - self._isolation.spent_s, 0)
+        seconds = time.perf_counter() - began
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
             self._has_failures |= has_failures
@@ -159,14 +169,13 @@ class _Run:
             # A read that has timed out may have left a cache here half filled.
             if self._has_timed_out or not self._isolation.may_go_on:
                 return self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
-            first = len(values)
             try:
                 is_stopped = self._run_slice(call, columns, should_stop)
             except errors_of_items() as error:
                 self._note_failure(error)
                 columns, is_stopped = self._columns(), should_stop is not None and should_stop()
-            if repeated_count := self._isolation.end_slice(len(values) - first):
-                self._start_again(len(values) - repeated_count)
+            if self._isolation.take_repeat():
+                self._start_again(len(values) - 1)
                 self._start_item(len(values))
                 columns, done_by_then = self._columns(), min(done_by_then, len(values))
             elapsed_s = time.perf_counter() - checked_at
@@ -187,15 +196,9 @@ class _Run:
         should_stop: Callable[[], bool] | None,
     ) -> bool:
         """Returns whether `should_stop` has ended it."""
-        (signs := draws.signs_of_use()).include(self._isolation.signs())
-        between = signs, self._end_item
+        between = self._isolation.signs(), self._end_item
         is_stopped = self._sharing.run_for(
-            self._isolation.slice_s(splitting.CHECK_EVERY_S),
-            call,
-            columns,
-            self._values,
-            should_stop,
-            between,
+            splitting.CHECK_EVERY_S, call, columns, self._values, should_stop, between
         )
         return is_stopped and self._isolation.may_go_on and should_stop is not None and should_stop()
 
@@ -204,7 +207,8 @@ class _Run:
         name_item(error, self._name, self._items[len(self._values)])
         # A confined attempt's error may be the doing of the attempt that it overlaps.
         is_timeout = isinstance(error, GetTimeoutError)
-        is_the_tasks = isinstance(error, ERRORS_OF_THE_TASK) and not is_timeout
+        is_the_items = is_timeout or isinstance(error, StaleEntryError)
+        is_the_tasks = isinstance(error, ERRORS_OF_THE_TASK) and not is_the_items
         if is_the_tasks or is_disrupted() or loaded.attempt.is_confined:
             raise error
         self._end_item()
@@ -214,16 +218,14 @@ class _Run:
 
     def _end_item(self) -> bool:
         """What it has done is checked as a task's doing is, and ends with it. Returns whether to stop."""
-        draws.confirm_so_far()
-        if draws.has_seeded():
-            draws.confirm(leftovers.changes_so_far(), leftovers.functions)
-        is_last = self._isolation.end_item()
-        self._start_item(len(self._values) + 1)
-        return is_last
+        return self._isolation.end_item(self._seed_of(len(self._values) + 1))
 
     def _start_item(self, offset: int) -> None:
-        """Its streams depend on its index, so a rebuild repeats them however the part is split."""
-        draws.start_item(self._seed ^ (self._items.start + offset + 1))
+        draws.start_item(self._seed_of(offset))
+
+    def _seed_of(self, offset: int) -> int:
+        """An item's streams depend on its index, so a rebuild repeats them however the part is split."""
+        return self._seed ^ (self._items.start + offset + 1)
 
     def _columns(self) -> list[tuple[Iterator[object], bool]]:
         """The positional arguments of the items that have no value yet."""

@@ -100,6 +100,9 @@ def _name_of_options(library: str) -> str:
     return "QuantLib.Settings" if library == "QuantLib" else f"{library}.options"
 
 
+OF_LIBRARIES = traces_of([*map(_name_of_options, options.LIBRARIES)])
+
+
 def of_libraries() -> dict[str, options.Options]:
     return options.without_defaults(moment.now().options)
 

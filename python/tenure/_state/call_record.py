@@ -1,0 +1,104 @@
+"""What the running call has done so far: which caches it has looked in, and whether it has had an effect.
+
+**A call that has had an effect is never repeated because of a stale cache.** An effect is a call to an actor,
+a command, a message on a socket, or a write to a file other than a log. A call is a task, or
+one item of a batch. Where the record is in doubt, it has too much, which can only lead to an error.
+"""
+
+import contextlib
+import fcntl
+import functools
+import os
+import sys
+from collections.abc import Callable
+
+from tenure._code import commands, writes
+from tenure._native import NativeFiles, Signs, add_audit_hook, open_files
+
+_EFFECT = object()
+_SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
+
+_of_call = set[object]()
+_of_task = set[object]()
+_connection_count = 0
+
+
+def begin_task() -> None:
+    global _connection_count
+    _files_of_runtime()
+    _connection_count = NativeFiles.count_connections()
+    _of_task.clear()
+    _of_call.clear()
+
+
+begin_item = _of_call.clear
+
+
+def begin_when_checked(signs: Signs, *, is_task: bool) -> None:
+    """For calls between which only these signs are checked. The record is cleared only if they all hold."""
+    for record in (_of_call, _of_task) if is_task else (_of_call,):
+        _call_last(signs, record.clear)
+
+
+def note_look_ups(inputs: Signs, cache: object) -> None:
+    """For this look-up, and for each later one at which the signs hold."""
+    _of_call.add(cache)
+    _call_last(inputs, functools.partial(_of_call.add, cache))
+
+
+def _call_last(signs: Signs, function: Callable[[], None]) -> None:
+    (last := Signs()).add_call(None, function)
+    signs.include(last)
+
+
+def caches_looked_in() -> set[object]:
+    return _of_call - {_EFFECT}
+
+
+def note_effect(*_: object) -> None:
+    _of_call.add(_EFFECT)
+    _of_task.add(_EFFECT)
+
+
+@functools.cache
+def watch_effects() -> None:
+    """No call can find an earlier one's entry until a cache has been filled, so this can wait until then."""
+
+    def note_write(path: str, _: str) -> None:
+        if "/__pycache__/" not in path and not path.startswith("/dev/"):
+            note_effect()
+
+    writes.watch_all(note_write)
+    add_audit_hook([*commands.EVENTS, *_SENDS], note_effect)
+
+
+def has_had_effect(*, in_any_item: bool) -> bool:
+    """A file that is open for writing counts, since a write to it may still be in a buffer."""
+    return (
+        _EFFECT in (_of_task if in_any_item else _of_call)
+        or NativeFiles.count_connections() != _connection_count
+        or bool(_written_files() - _files_of_runtime() - _log_files())
+    )
+
+
+def _written_files() -> set[int]:
+    """Their inodes."""
+    found = set()
+    for descriptor, inode, *_ in open_files():
+        with contextlib.suppress(OSError):  # It has been closed.
+            is_memory = os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/memfd:", "/dev/"))
+            if not is_memory and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                found.add(inode)
+    return found
+
+
+_files_of_runtime = functools.cache(_written_files)
+"""It is first called before any of the job's code has run."""
+
+
+def _log_files() -> set[int]:
+    found = set()
+    for handler in [*getattr(sys.modules.get("logging"), "_handlerList", ())]:
+        with contextlib.suppress(AttributeError, OSError, ValueError):  # It has no open file.
+            found.add(os.fstat(handler().stream.fileno()).st_ino)
+    return found
