@@ -74,7 +74,6 @@ def test_a_change_that_a_later_item_reverses_is_found_there_too(run):
     run(RARE, {2900: 1, 2902: -1})
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-41")
 def test_a_change_inside_a_slow_variable_that_a_later_item_reverses_is_found(run):
     run(
         f"def rare(item):\n found = SLOW.prec - 28; SLOW.prec += SHIFTS.get(item, 0); return found\n{RARE}",

@@ -297,7 +297,7 @@ def test_a_task_that_bumps_a_table_for_a_while_finds_no_entry_from_before_that(c
             with mock.patch.dict(MARKET["EUR"], rate=1 + number // 2):
                 return discount()
         """
-    assert count_workers(source) == 2
+    assert count_workers(source) == 1
 
 
 def test_a_memo_of_quantlib_curves_that_each_task_fills_under_its_date_costs_no_worker(count_workers):

@@ -8,12 +8,16 @@ one item of a batch. Where the record is in doubt, it has too much, which can on
 import contextlib
 import fcntl
 import functools
+import io
 import os
 import sys
 from collections.abc import Callable
 
 from tenure._code import commands, writes
-from tenure._native import NativeFiles, Signs, add_audit_hook, open_files
+from tenure._native import NativeFiles, Signs, Worker, add_audit_hook, open_files
+
+_Stamp = tuple[int, int, int]
+"""A file's inode, size and time of modification."""
 
 _EFFECT = object()
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
@@ -21,11 +25,16 @@ _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send"
 _of_call = set[object]()
 _of_task = set[object]()
 _connection_count = 0
+_stamps = set[_Stamp]()
+"""Of the files that were open for writing as the task began. They may be older, or lack some."""
+_may_have_files = True
 
 
 def begin_task() -> None:
-    global _connection_count
-    _files_of_runtime()
+    global _connection_count, _stamps, _may_have_files
+    if _may_have_files:  # To list them is slow, and most jobs keep none open.
+        _stamps = _written_files()
+        _may_have_files = bool(_stamps)
     _connection_count = NativeFiles.count_connections()
     _of_task.clear()
     _of_call.clear()
@@ -60,10 +69,15 @@ def note_effect(*_: object) -> None:
     _of_task.add(_EFFECT)
 
 
-@functools.cache
 def watch_effects() -> None:
     """No call can find an earlier one's entry until a cache has been filled, so this can wait until then."""
+    global _may_have_files
+    _may_have_files = True
+    _add_hooks()
 
+
+@functools.cache
+def _add_hooks() -> None:
     def note_write(path: str, _: str) -> None:
         if "/__pycache__/" not in path and not path.startswith("/dev/"):
             note_effect()
@@ -73,27 +87,27 @@ def watch_effects() -> None:
 
 
 def has_had_effect(*, in_any_item: bool) -> bool:
-    """A file that is open for writing counts, since a write to it may still be in a buffer."""
-    return (
+    if (
         _EFFECT in (_of_task if in_any_item else _of_call)
         or NativeFiles.count_connections() != _connection_count
-        or bool(_written_files() - _files_of_runtime() - _log_files())
-    )
+    ):
+        return True
+    for file in Worker.objects_of({*map(id, (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))}):
+        with contextlib.suppress(OSError, RuntimeError, ValueError):  # It is closed, or in use.
+            file.flush() if file.seekable() else None
+    return not {inode for inode, *_ in _written_files() - _stamps} <= _log_files()
 
 
-def _written_files() -> set[int]:
-    """Their inodes."""
-    found = set()
-    for descriptor, inode, *_ in open_files():
+def _written_files() -> set[_Stamp]:
+    """Apart from the worker's own output and the store."""
+    files = open_files()
+    found, of_output = set(), {it[1] for it in files if it[0] in (1, 2)}
+    for descriptor, inode, size, modified_ns in files:
         with contextlib.suppress(OSError):  # It has been closed.
-            is_memory = os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/memfd:", "/dev/"))
-            if not is_memory and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
-                found.add(inode)
+            if inode not in of_output and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                is_memory = os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/memfd:", "/dev/"))
+                found |= set() if is_memory else {(inode, size, modified_ns)}
     return found
-
-
-_files_of_runtime = functools.cache(_written_files)
-"""It is first called before any of the job's code has run."""
 
 
 def _log_files() -> set[int]:
