@@ -28,7 +28,7 @@ def is_new(item):
 class Slow(decimal.Context):
     def __reduce__(self):
         time.sleep(0.001)
-        return Slow, ()
+        return Slow, (self.prec,)
 
 SLOW = Slow()
 

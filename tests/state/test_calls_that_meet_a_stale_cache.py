@@ -1,0 +1,98 @@
+"""A call that changes what a cache reads gets a fork's value or raises. Its effects never happen twice."""
+
+import json
+
+import pytest
+
+MARKET = """
+import decimal, functools
+DAY, MODEL = 0, None
+
+def set_day(day):
+    global DAY
+    DAY = day
+
+@functools.cache
+def discount():
+    return DAY
+
+@functools.cache
+def digits():
+    return decimal.getcontext().prec - 28
+
+def model():
+    global MODEL
+    if MODEL is None:
+        MODEL = [DAY]
+    return MODEL
+"""
+PROGRAM = """
+import decimal, json, os, tenure
+os.chdir(os.path.dirname(__file__))
+import market
+
+def book(number):
+    with open("ledger", "a") as file:
+        print(number, file=file)
+
+def call(number, day):
+    {body}
+
+def outcome(read):
+    try:
+        return read()
+    except tenure.exceptions.StateError:
+        return "refused"
+
+tenure.init(num_cpus=1)
+days = [0, 0, 0, 0, 1, 0, 1]
+if "{way}" == "tasks":
+    task = tenure.remote(call)
+    values = [outcome(lambda: tenure.get(task.remote(*it))) for it in enumerate(days)]
+elif "{way}" == "batch":
+    values = outcome(lambda: tenure.get(tenure.remote(call).map(range(7), days, chunksize=7)))
+else:
+    with tenure.Executor(2) as pool:
+        values = outcome(lambda: list(pool.map(call, range(7), days, chunksize=7)))
+print(json.dumps([values, sorted(map(int, open("ledger")))]))
+"""
+DAYS = [0, 0, 0, 0, 1, 0, 1]
+
+
+@pytest.fixture(params=["tasks", "batch", "pool"])
+def run(request, script, tmp_path):
+    def run(body):
+        (tmp_path / "market.py").write_text(MARKET)
+        return json.loads(script(PROGRAM.format(body=body, way=request.param)).succeed().splitlines()[-1])
+
+    return run
+
+
+@pytest.mark.parametrize(
+    ("body", "values"),
+    [
+        ("book(number); market.set_day(day); return market.discount()", DAYS),
+        ("book(number); decimal.getcontext().prec += day; return market.digits()", DAYS),
+        ("book(number); found = market.discount(); market.set_day(day); return found", [0] * 7),
+        ("book(number); market.set_day(day); return day or market.discount()", DAYS),
+        (
+            "market.discount(); market.set_day(day); found = market.discount(); book(number); return found",
+            [0] * 7,
+        ),
+    ],
+    ids=[
+        "a variable",
+        "a setting",
+        "a change after the look-up",
+        "no look-up",
+        "a look-up before the effect",
+    ],
+)
+def test_each_call_has_the_value_of_a_fork_and_its_effect_once(run, body, values):
+    assert run(body) == [values, [*range(7)]]
+
+
+def test_a_call_that_may_have_acted_on_a_stale_singleton_raises_and_is_not_repeated(run):
+    values, ledger = run("market.set_day(day); found = market.model()[0]; book(number); return found")
+    assert values == "refused" or values[:5] == [0, 0, 0, 0, "refused"]
+    assert ledger == sorted(set(ledger))
