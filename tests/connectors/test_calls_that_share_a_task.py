@@ -695,16 +695,6 @@ def test_control_plugs_19_only_tasks_or_only_graphs(answer, way, has_made_a_task
 
 
 OPEN_CASES = {
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[Executor.map-a list]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[Executor.map-the model]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[Pool.map-a list]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[Pool.map-the model]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[f.map-a list]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[f.map-the model]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[joblib-a list]": "plugs-1",
-    "test_plugs_1_each_call_runs_once_on_a_healthy_cluster[joblib-the model]": "plugs-1",
-    "test_plugs_2_no_item_of_a_queue_is_lost_on_a_healthy_cluster[Executor]": "plugs-2",
-    "test_plugs_2_no_item_of_a_queue_is_lost_on_a_healthy_cluster[task]": "plugs-2",
     "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[3-shocks1]": "plugs-3",
     "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[joblib-shocks2]": "plugs-3",
     "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[tasks-shocks0]": "plugs-3",
