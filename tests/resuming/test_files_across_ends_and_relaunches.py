@@ -923,7 +923,6 @@ OPEN_CASES = {
     "test_dawn_12_a_name_whose_file_was_found_lost_stays_lost": "dawn-12",
     "test_dawn_13_a_relaunch_does_not_run_beside_the_old_launchs_command": "dawn-13",
     "test_dawn_20_the_drivers_exit_handler_spares_a_workers_file": "dawn-20",
-    "test_dawn_21_a_task_whose_draft_was_removed_does_not_succeed_with_the_old_file": "dawn-21",
 }
 
 EXPECTED_ERRORS = {

@@ -99,3 +99,23 @@ def test_every_error_of_the_client_becomes_an_os_error(script):
             with pytest.raises(OSError, match="s3://bucket/file: no answer"):
                 bucket.Bucket("s3://bucket").write("file", b"")
     """).succeed()
+
+
+DROPPING = """
+import sys, pytest, s3fs
+from tenure._storage import open_address
+
+known = s3fs.S3FileSystem._filter_kwargs  # This is what it does with a botocore older than 1.35.2.
+s3fs.S3FileSystem._filter_kwargs = lambda *args: {k: it for k, it in known(*args).items() if k != "IfNoneMatch"}
+(storage := open_address(sys.argv[1])).create("claim", b"first")
+with pytest.raises(FileExistsError):
+    storage.create("claim", b"second")
+assert storage.read("claim") == b"first"
+storage.write("claim", b"third")
+"""
+
+
+def test_a_claim_is_exclusive_with_a_client_that_has_no_conditional_writes(tmp_path):
+    with S3Server(tmp_path / "s3") as server:
+        words = [sys.executable, "-c", DROPPING, f"{server.address}/run"]
+        subprocess.run(words, env=os.environ | server.environment, check=True)

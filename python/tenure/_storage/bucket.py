@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import errno
 import functools
 import os
@@ -15,11 +16,15 @@ from tenure._storage.base import Bytes, Storage
 
 try:
     import s3fs
+    from aiobotocore.session import AioSession
 except ImportError as error:
     raise ImportError("An s3:// address needs s3fs on every machine: pip install 'tenure[s3]'.") from error
 
 _DELETIONS_PER_REQUEST = 1000
 _KINDS_KEPT = FileNotFoundError, FileExistsError, PermissionError
+
+_is_creating = contextvars.ContextVar("is_creating", default=False)
+"""The client's event loop runs each request in a copy of its caller's context."""
 
 
 class Bucket(Storage):
@@ -45,13 +50,16 @@ class Bucket(Storage):
 
     def create(self, path: str, data: bytes) -> None:
         with self._at(path) as (s3, key):
+            outer = _is_creating.set(True)
             try:
-                s3.pipe_file(key, data, mode="create")
+                s3.pipe_file(key, data)
             except OSError:
                 # Servers word this refusal differently, and s3fs recognises only Amazon's wording.
                 if s3.exists(key):
                     raise FileExistsError("It exists already.") from None
                 raise
+            finally:
+                _is_creating.reset(outer)
 
     def names(self, folder: str = "") -> Sequence[str]:
         with self._at(folder) as (s3, key):
@@ -111,7 +119,14 @@ def _file_system(pid: int) -> Any:
     loop.set_default_executor(_Inline())
     loop.set_exception_handler(_unless_left_open)
     threading.Thread(target=loop.run_forever, name="tenure-s3", daemon=True).start()
-    return _FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)
+    (session := AioSession()).register("before-call.s3", _refuse_to_replace)
+    return _FileSystem(loop=loop, session=session, use_listings_cache=False, skip_instance_cache=True)
+
+
+def _refuse_to_replace(model: Any, params: dict[str, Any], **_: object) -> None:
+    """s3fs has a mode for this, but silently drops the header with a botocore older than 1.35.2."""
+    if _is_creating.get() and model.name in ("PutObject", "CompleteMultipartUpload"):
+        params["headers"]["If-None-Match"] = "*"
 
 
 def _unless_left_open(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
