@@ -45,6 +45,7 @@ __all__ = [
     "call_unconfined",
     "certified_name",
     "checksum",
+    "clear_cache",
     "die_with_node",
     "digest",
     "digest_array",
@@ -80,6 +81,7 @@ __all__ = [
     "refill_set",
     "register_script",
     "replace_file",
+    "report_clearings",
     "resume_collecting",
     "run_command",
     "take_no_more_tasks",
@@ -188,6 +190,8 @@ def outline_of(
     value: object, layout_of: Callable[[Any], object] | None, memo: dict[int, Any] | None
 ) -> Outline | None: ...
 def pickle_built_in(value: object) -> bytes | None: ...
+def clear_cache(cached: object) -> None: ...
+def report_clearings(on_clear: Callable[[Any], object]) -> None: ...
 def observe_cache(
     cached: object,
     function: object,
@@ -267,6 +271,7 @@ class Twister:
     def of_numpy(generator: object) -> Twister: ...
     def start(self, seed: int) -> None: ...
     def has_moved(self) -> bool: ...
+    def place(self) -> list[int]: ...
 
 @final
 class Encoder:

@@ -82,6 +82,13 @@ impl Twister {
     pub fn has_moved(&mut self) -> bool {
         self.place() != self.mark
     }
+
+    /// The position and the last two words. Any draw or seed changes them.
+    fn place(&mut self) -> [u32; 3] {
+        let (position_at, last_at) = (self.position_at, self.first_word_at + WORD_COUNT - 1);
+        let state = self.state();
+        [state[position_at], state[last_at - 1], state[last_at]]
+    }
 }
 
 impl Twister {
@@ -90,12 +97,6 @@ impl Twister {
             Self { _generator: generator.unbind(), address, position_at, first_word_at, mark: [0; 3] };
         twister.mark = twister.place();
         twister
-    }
-
-    fn place(&mut self) -> [u32; 3] {
-        let (position_at, last_at) = (self.position_at, self.first_word_at + WORD_COUNT - 1);
-        let state = self.state();
-        [state[position_at], state[last_at - 1], state[last_at]]
     }
 
     fn state(&mut self) -> &mut State {

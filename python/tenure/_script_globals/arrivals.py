@@ -15,6 +15,7 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, reach
 from tenure._inspection.modules import ABSENT
+from tenure._native import clear_cache
 from tenure._script_globals import scripts, shared_parts, variables
 from tenure._script_globals.namespaces import Namespace
 from tenure._script_globals.scripts import Change, Script, State, differences
@@ -286,11 +287,11 @@ class Arrival:
         """A cached result may stem from a replaced variable, or the driver may have cleared it."""
         for name in list(script.brought_by_values()) if has_replaced else ():
             if isinstance(name, str) and type(cached := script.namespace.get(name)) is reach.Cached:
-                reach.Cached.cache_clear(cached)
+                clear_cache(cached)
         for name, count in clearings.items():
             if (state := script.state_of(name)) is not None and count > state.clearings:
                 if type(cached := script.namespace.get(name)) is reach.Cached:
-                    reach.Cached.cache_clear(cached)
+                    clear_cache(cached)
                 state.clearings = count
 
     def _note_in_actor(self, script: Script, taken: list[Variable]) -> None:

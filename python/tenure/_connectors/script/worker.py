@@ -20,10 +20,10 @@ from weakref import WeakValueDictionary
 from tenure import _native
 from tenure._api.results import get
 from tenure._connectors.script.parcels import CLEARINGS, ModulesObject, ModulesPart, Parcel, State, name_of
-from tenure._inspection import digests, reach, refusal
+from tenure._inspection import digests, refusal
 from tenure._inspection.digests.definitions import is_dispatcher
 from tenure._interpreter import main_module
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, clear_cache
 from tenure._state import copied_parts, held_functions, parts, proof
 from tenure._values import cached_results, classes, references, stand_ins, wrappers
 from tenure._values.checksums import checksum_of
@@ -234,7 +234,7 @@ def _write(holder: Any, name: str, value: object) -> None:
     elif isinstance(holder, type):
         classes.assign(holder, name, value)
     elif name == CLEARINGS:
-        reach.Cached.cache_clear(holder)
+        clear_cache(holder)
     elif name == cached_results.VARIABLE:
         cached_results.expect(holder, cast(Any, value))
     elif name == "registry" and type(holder) is FunctionType and is_dispatcher(holder):
