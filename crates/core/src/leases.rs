@@ -4,6 +4,9 @@
 //! `Stop` and `GiveUp` that was sent before. An attempt starts only while that lease is *fresh*, so that one which a cut has held
 //! up does not start after its replacement. It runs for up to [`LEASE`], after which its submitter may start another.
 //!
+//! That answer may be behind any amount of data. So while it is overdue, the attempts run on under [extensions](Extension), which
+//! overtake that data and start nothing.
+//!
 //! Invariant: a child's lease ends no later than its parent's. Each level's is shorter by as long as a lease is fresh, so a
 //! fresh parent's children need no word of their own. Those of any other parent *lag*, and each answer says by how much.
 
@@ -14,7 +17,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::signal::SlotId;
 use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
-use crate::{Ancestors, AttemptId, AttemptName, Message, NodeId, TaskId, Terms, Time};
+use crate::{Ancestors, AttemptId, AttemptName, Extension, Message, NodeId, TaskId, Terms, Time};
 
 /// It ends before the submitter could suspect this node, even if that is noticed a tick late.
 const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
@@ -25,6 +28,9 @@ const RENEW_BEFORE: Duration = Duration::from_millis(750);
 /// A submitter whose answers are late is asked this often, or two of its answers together could take as long as a lease.
 const ASK_SLOW_EVERY: Duration = Duration::from_secs(2);
 const MOST_UNANSWERED: usize = 10;
+
+/// An extension is asked for once an answer is this late, and then this often.
+const ASK_EXTENSION_EVERY: Duration = Duration::from_secs(2);
 
 /// Deeper levels get the 11 s of this one, since a shorter lease would end at any stall. Each may outlast its parent's by
 /// [`FRESH_FOR`], if word that it has been given up cannot reach it.
@@ -59,10 +65,10 @@ struct Lease {
     fresh_until: Time,
     /// When the last request to have been answered was made.
     confirmed: Time,
-    /// When it ends for an attempt of level 0.
-    end: Time,
-    /// The same, for the attempts that lag.
-    lagging: BTreeMap<AttemptId, Time>,
+    ends: Ends,
+    /// Those of the latest extension, and the last attempt that it covers.
+    extension: (Ends, AttemptId),
+    extension_asked: Time,
     /// The submitter knows that its attempts may have descendants on other nodes.
     covers_children: bool,
     childless_attempts: u32,
@@ -73,6 +79,13 @@ struct Lease {
     late_since: Option<Time>,
     /// Until then it is asked for on every tick, since a new attempt lags and probably will not for long.
     eager_until: Time,
+}
+
+/// When a lease ends for attempts of level 0.
+#[derive(Clone, Debug, Default)]
+struct Ends {
+    usual: Time,
+    lagging: BTreeMap<AttemptId, Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -99,9 +112,38 @@ pub(crate) struct Orphan {
     has_lost_submitter: bool,
 }
 
+impl Ends {
+    fn of(&self, attempt: AttemptId) -> Time {
+        self.lagging.get(&attempt).copied().unwrap_or(self.usual)
+    }
+
+    fn bring_forward(&mut self, by: Duration) {
+        self.lagging.values_mut().chain([&mut self.usual]).for_each(|end| *end = end.earlier_by(by));
+    }
+}
+
 impl Lease {
     fn end_for(&self, attempt: AttemptId) -> Time {
-        self.lagging.get(&attempt).copied().unwrap_or(self.end)
+        self.ends.of(attempt).max(self.extended_end_for(attempt))
+    }
+
+    fn extended_end_for(&self, attempt: AttemptId) -> Time {
+        let (ends, last) = &self.extension;
+        if attempt <= *last { ends.of(attempt) } else { Time::default() }
+    }
+
+    /// A submitter that has been silent for a whole lease is asked again only once it has been heard.
+    fn ask_for_extension_if_due(&mut self, submitter: NodeId, cx: &mut Context) {
+        let Some(&(oldest, _)) = self.asked.front() else { return };
+        // A request that follows a late answer is likely to be late too, so that does not begin a new wait.
+        let waited_since = if self.late_since.is_some() { self.confirmed } else { oldest };
+        let last_asked = self.extension_asked.max(waited_since);
+        let has_heard = cx.suspicion.has_heard_since(submitter, last_asked);
+        let has_ended = self.ends.usual.max(self.extension.0.usual) <= cx.now;
+        if cx.now - last_asked >= ASK_EXTENSION_EVERY && (has_heard || !has_ended) {
+            self.extension_asked = cx.now;
+            cx.send(submitter, Message::AskExtension { asked: cx.now, has_heard });
+        }
     }
 }
 
@@ -161,6 +203,7 @@ impl Leases {
             lease.covers_children &= covers_children;
             cx.send(submitter, Message::AskLease { covers_children });
         }
+        lease.ask_for_extension_if_due(submitter, cx);
     }
 
     /// A late answer may itself have been held up by a cut. Two in a row show a slow submitter, whose tasks must still start.
@@ -173,11 +216,23 @@ impl Leases {
         let (is_late, end) = (now - asked >= FRESH_FOR, asked + LEASE);
         let is_slow = is_late && lease.late_since.is_some_and(|since| since <= asked);
         lease.fresh_until = if is_slow { now } else { asked } + FRESH_FOR;
-        let lagging = |(attempt, lag_ms)| (attempt, lagged(end, lag_ms).max(lease.end_for(attempt)));
-        lease.lagging = lags_ms.into_iter().map(lagging).collect();
-        (lease.confirmed, lease.end) = (asked, end);
+        let lagging = |(attempt, lag_ms)| (attempt, lagged(end, lag_ms).max(lease.ends.of(attempt)));
+        lease.ends = Ends { usual: end, lagging: lags_ms.into_iter().map(lagging).collect() };
+        lease.confirmed = asked;
         lease.late_since = is_late.then(|| lease.late_since.unwrap_or(now));
         lease.covers_children = covers_children && lease.asked.iter().all(|&(_, covers)| covers);
+    }
+
+    pub fn on_extended(&mut self, submitter: NodeId, extension: Extension, now: Time) {
+        let Extension { asked, lag_ms, last, lags_ms } = extension;
+        let is_valid = (self.resumed..=now).contains(&asked);
+        let Some(lease) = self.by_submitter.get_mut(&submitter).filter(|_| is_valid) else { return };
+        let usual = lagged(asked + LEASE, lag_ms);
+        let lagging = |(attempt, lag_ms)| {
+            (attempt, lagged(asked + LEASE, lag_ms).min(usual).max(lease.extended_end_for(attempt)))
+        };
+        let lagging = lags_ms.into_iter().map(lagging).collect();
+        lease.extension = (Ends { usual: usual.max(lease.extension.0.usual), lagging }, last);
     }
 
     /// An attempt has arrived.
@@ -188,7 +243,7 @@ impl Leases {
         let lease = self.by_submitter.entry(id.submitter).or_default();
         lease.childless_attempts = lease.childless_attempts.saturating_add(1);
         if terms.lag_ms > 0 {
-            lease.lagging.insert(id.attempt, lagged(lease.end, terms.lag_ms));
+            lease.ends.lagging.insert(id.attempt, lagged(lease.ends.usual, terms.lag_ms));
             lease.eager_until = cx.now + FRESH_FOR;
         }
         self.renew(id.submitter, cx);
@@ -218,7 +273,8 @@ impl Leases {
         }
         for lease in self.by_submitter.values_mut() {
             (lease.fresh_until, lease.late_since) = (now, None);
-            lease.lagging.values_mut().chain([&mut lease.end]).for_each(|end| *end = end.earlier_by(slept));
+            lease.ends.bring_forward(slept);
+            lease.extension.0.bring_forward(slept);
         }
     }
 
@@ -352,14 +408,14 @@ impl Leases {
         } else {
             LEASE
         };
-        let (level, lag_ms) = (parent.terms.level.saturating_add(1), lag.as_micros().div_ceil(1000) as u32);
-        Terms { level, lag_ms, is_confined }
+        Terms { level: parent.terms.level.saturating_add(1), lag_ms: lag_ms(lag), is_confined }
     }
 
     /// Whether a lease that is granted now might lag for some child. It does not while all is well.
     pub fn may_children_lag(&self, now: Time) -> bool {
-        let is_whole =
-            |it: &Lease| it.covers_children && it.lagging.is_empty() && now + LEASE <= it.end + FRESH_FOR;
+        let is_whole = |it: &Lease| {
+            it.covers_children && it.ends.lagging.is_empty() && now + LEASE <= it.ends.usual + FRESH_FOR
+        };
         // An orphan's submitter may have rejoined, and its new leases do not count for that orphan.
         !self.revoked.is_empty()
             || !self.orphans.is_empty()
@@ -382,6 +438,11 @@ impl Leases {
 /// The node that sent here the attempt, or its nearest ancestor to have come from another node.
 fn nearest_lessor(parent: &Parent, cx: &Context) -> Option<NodeId> {
     parent.line.names().iter().map(|it| it.task.owner.node).rfind(|&node| node != cx.me.node)
+}
+
+/// It rounds up, so that the lease is never longer than was meant.
+pub(crate) fn lag_ms(lag: Duration) -> u32 {
+    lag.min(LEASE).as_micros().div_ceil(1000) as u32
 }
 
 fn lagged(end: Time, lag_ms: u32) -> Time {

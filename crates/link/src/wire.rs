@@ -118,6 +118,10 @@ impl Wire {
         self.stream.get_ref().0.go_first()
     }
 
+    pub(crate) fn limit_unsent(&self, bytes: u32) -> io::Result<()> {
+        SockRef::from(self.stream.get_ref().0.socket()).set_tcp_notsent_lowat(bytes)
+    }
+
     /// Whether what is sent is known to reach the other machine. Through a tunnel, the kernel cannot know.
     pub(crate) fn is_delivering(&self) -> bool {
         !self.is_tunnelled() && delivery::is_delivering(self.stream.get_ref().0.socket())

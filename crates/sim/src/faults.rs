@@ -38,6 +38,10 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             site(place, world).map(|it| begin(Trouble::Paused(it), "fault: pause", span, world))
         }
         Fault::Swamp { place, round, span } => site(place, world).map(|it| swamp(it, round, span, world)),
+        Fault::Narrow { slot, per_message, span } => strike(slot, "fault: narrow links", world).map(|node| {
+            world.env.troubles.add(Trouble::Behind(Site::Node(node), span), world.env.now(), span);
+            world.network.narrow(node, per_message, world.env.now() + span)
+        }),
         Fault::Cut { from, to, span } => {
             let end = |place: Option<Place>| place.map_or(Some(None), |place| site(place, world).map(Some));
             end(from)

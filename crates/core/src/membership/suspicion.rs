@@ -149,6 +149,10 @@ impl Suspicion {
         self.last_heard.get(&node).is_some_and(|&heard| now - heard < span)
     }
 
+    pub fn has_heard_since(&self, node: NodeId, since: Time) -> bool {
+        self.last_heard.get(&node).is_some_and(|&heard| heard > since)
+    }
+
     pub fn is_late(&self, node: NodeId, now: Time) -> bool {
         self.is_suspect(node) || self.silence(node, now) >= LATE_AFTER
     }

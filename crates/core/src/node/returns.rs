@@ -2,7 +2,7 @@
 //!
 //! Their old copies could not be told from new ones. So the news of such a return waits, and so does whatever that node sends,
 //! as if the network had delayed them. Other nodes are answered meanwhile, unless they announce that return.
-//! Their next messages may have handles of the new node, whose owners would be taken for dead. Only their pings and pongs go ahead.
+//! Their next messages may have handles of the new node, whose owners would be taken for dead. Only their urgent messages go ahead.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -45,8 +45,7 @@ impl Node {
         let is_heard =
             self.services.cx.roster.peer(node) == Some(from) && !self.admission.is_fenced(from.incarnation);
         let Some(backlog) = self.returns.postponed.get_mut(&node) else { return };
-        let urgent: Vec<_> =
-            messages.extract_if(.., |it| is_heard && matches!(it, Message::Ping | Message::Pong)).collect();
+        let urgent: Vec<_> = messages.extract_if(.., |it| is_heard && it.is_urgent()).collect();
         backlog.batches.push_back((from, to, messages));
         backlog.new_batches += 1;
         for message in urgent {

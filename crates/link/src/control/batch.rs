@@ -11,8 +11,8 @@ use crate::frame::{self, Violation};
 /// Room for [`FULL_BYTES`] and then the largest message: a process's largest frame, of 2 GiB, or a task with
 /// the most inputs. This crate's unit tests lower both, to test them without gigabytes.
 pub(super) const LIMIT_BYTES: usize = if cfg!(test) { 1 << 20 } else { 4 << 30 };
-/// A batch that has reached this size takes no more messages.
-const FULL_BYTES: usize = LIMIT_BYTES / 64;
+/// A batch that has reached this size takes no more messages, since the receiver hears none of them until it has all.
+const FULL_BYTES: usize = if cfg!(test) { LIMIT_BYTES / 64 } else { 256 << 10 };
 /// A message of one byte takes a hundred times that once it is decoded.
 const LIMIT_MESSAGES: usize = 1 << 16;
 
@@ -48,7 +48,7 @@ mod tests {
     use tenure_core::{NodeId, OwnerId, ProcessId, RequestId, Wanter};
 
     use super::*;
-    use crate::control::Ledger;
+    use crate::control::{Class, Ledger};
 
     fn message_of(bytes: usize, number: u64) -> Message {
         let worker = OwnerId { node: NodeId(1), process: ProcessId(1) };
@@ -57,7 +57,7 @@ mod tests {
 
     fn carry(messages: &[Message]) -> Result<Vec<Message>, Violation> {
         let (mut sender, mut receiver, mut arrived) = (Ledger::default(), Ledger::default(), Vec::new());
-        encode(messages).for_each(|batch| sender.push(batch));
+        encode(messages).for_each(|batch| sender.push(Class::Ordinary, batch));
         while let Some((header, payload)) = sender.next_segment() {
             arrived.extend(receiver.receive(header, payload, decode)?.into_iter().flatten());
         }

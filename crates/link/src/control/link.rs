@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tracing::{debug, warn};
 
 use super::users;
-use super::{Ledger, SEGMENT_BYTES, batch};
+use super::{Class, Ledger, SEGMENT_BYTES, batch};
 use crate::Role;
 use crate::alarm::Alarm;
 use crate::black_holes;
@@ -29,6 +29,9 @@ use crate::route::{DialPermit, Router};
 use crate::wire::{Gauge, Turn, Wire};
 
 const GAUGE: Gauge = Gauge { frame_limit_bytes: SEGMENT_BYTES + 64, buffer_bytes: 32 * 1024 };
+
+/// The kernel takes no more while it has this much that it has yet to send, since an urgent message cannot overtake that.
+const UNSENT_BYTES: u32 = 128 * 1024;
 
 /// An acknowledgement waits this long for a message to ride on, unless this much is owed. That is longer than the
 /// pause between pings, so a peer that is being watched is never woken for one.
@@ -152,10 +155,12 @@ impl Link {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Send(messages) => {
+            Command::Send(mut messages) => {
                 self.last_used = Instant::now();
                 self.redials.on_sent(self.last_used);
-                batch::encode(&messages).for_each(|batch| self.ledger.push(batch));
+                let urgent: Vec<_> = messages.extract_if(.., |it| it.is_urgent()).collect();
+                batch::encode(&urgent).for_each(|batch| self.ledger.push(Class::Urgent, batch));
+                batch::encode(&messages).for_each(|batch| self.ledger.push(Class::Ordinary, batch));
                 if self.connection.is_none() {
                     self.dial_if_due(self.last_used);
                 }
@@ -292,7 +297,7 @@ impl Link {
             black_holes::record(address.ip());
         }
         let path = if wire.is_tunnelled() { Path::Tunnel } else { Path::Direct };
-        match wire.settle(GAUGE) {
+        match wire.limit_unsent(UNSENT_BYTES).and_then(|()| wire.settle(GAUGE)) {
             Ok(wire) => self.connection = Some(Connection { wire, rank, is_relayed }),
             Err(error) => return debug!(peer = %self.peer.address, "cannot use a connection: {error}"),
         }

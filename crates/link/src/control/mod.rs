@@ -1,4 +1,4 @@
-//! Control links: between two incarnations, messages arrive in order and exactly once.
+//! Control links: between two incarnations, messages arrive exactly once, and in order unless they are urgent.
 //!
 //! A link is a [`Ledger`], and a task that finds connections for it. It lasts until either incarnation
 //! is forgotten. Its books cannot be started again, so a forgotten incarnation is never let back in.
@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use ledger::{Header, Ledger, SEGMENT_BYTES, Segment};
+pub use ledger::{Class, Header, Ledger, SEGMENT_BYTES, Segment};
 use rustc_hash::FxHashMap;
 use tenure_core::{Incarnation, Message, Peer};
 use tokio::runtime::Handle;

@@ -14,7 +14,7 @@ pub const FRAME_LIMIT_BYTES: usize = 1 << 31;
 const HEADER_BYTES: usize = size_of::<u32>();
 /// The most that one read takes, so that a talkative peer gets bounded bites.
 pub(crate) const READ_BYTES: usize = 128 * 1024;
-/// A buffer that a huge frame has stretched past this is given back once it is empty.
+/// A buffer that a huge frame has stretched past this is given back once it is mostly empty.
 const SPARE_BYTES: usize = 1024 * 1024;
 
 #[derive(Debug, thiserror::Error)]
@@ -83,13 +83,23 @@ impl<T: Serialize> Outbox<T> {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(count) => self.written += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.free_written();
+                    return Err(error);
+                }
             }
         }
-        self.written = 0;
-        self.bytes.clear();
-        self.bytes.shrink_to(SPARE_BYTES);
+        self.free_written();
         Ok(())
+    }
+
+    /// An outbox that is refilled as fast as it is written never empties. Waiting until half of it has been written
+    /// bounds the copying by the bytes that are sent.
+    fn free_written(&mut self) {
+        if self.written >= self.len() {
+            self.bytes.drain(..std::mem::take(&mut self.written));
+            self.bytes.shrink_to(SPARE_BYTES.max(4 * self.bytes.len()));
+        }
     }
 }
 
@@ -123,8 +133,11 @@ impl<T: DeserializeOwned> Inbox<T> {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        if self.buffer.is_empty() || (self.end == 0 && self.buffer.len() > SPARE_BYTES) {
+        if self.buffer.is_empty() {
             self.buffer = vec![0; READ_BYTES];
+        } else if self.buffer.len() > SPARE_BYTES.max(4 * self.end) {
+            self.buffer.truncate(self.end + READ_BYTES);
+            self.buffer.shrink_to_fit();
         }
         if self.buffer.len() < self.end + READ_BYTES {
             self.buffer.resize(self.end + READ_BYTES, 0);
@@ -192,6 +205,18 @@ mod tests {
         outbox.flush(&mut first[..]).unwrap_err();
         outbox.flush(&mut rest).unwrap();
         assert_eq!([&first[..], &rest].concat(), encode(&[message]));
+    }
+
+    #[test]
+    fn an_outbox_that_never_empties_frees_what_it_has_written() {
+        let (message, mut outbox) = ("x".repeat(1000), Outbox::default());
+        (0..10).for_each(|_| outbox.push(&message).unwrap());
+        let mut room = vec![0; outbox.len() / 10];
+        for _ in 0..10_000 {
+            outbox.push(&message).unwrap();
+            outbox.flush(&mut room[..]).unwrap_err();
+        }
+        assert!(outbox.bytes.capacity() <= SPARE_BYTES);
     }
 
     #[test]

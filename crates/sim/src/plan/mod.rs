@@ -144,6 +144,12 @@ pub enum Fault {
         round: Duration,
         span: Duration,
     },
+    /// Each link from the node takes this long over every message that is not urgent, so a backlog builds up.
+    Narrow {
+        slot: Slot,
+        per_message: Duration,
+        span: Duration,
+    },
     /// Nothing gets through, in one direction. `None` is everybody.
     Cut {
         from: Option<Place>,
@@ -229,6 +235,7 @@ impl Fault {
             Self::Drain { restart_after, .. } => DRAIN_TIMEOUT + restart_after,
             Self::Pause(_, span)
             | Self::Swamp { span, .. }
+            | Self::Narrow { span, .. }
             | Self::Cut { span, .. }
             | Self::Reject(_, span)
             | Self::FillDisk(_, span)

@@ -2,6 +2,8 @@
 //!
 //! A link never loses a message and then delivers a later one. When it closes, some of what was on its way
 //! may still arrive, which is how the core comes to hear from the dead.
+//!
+//! An urgent message overtakes all the others that are on their way, which is the most that a real link could do.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +20,10 @@ const REDIAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Link {
+    urgent: VecDeque<(Peer, Vec<Message>)>,
     batches: VecDeque<(Peer, Vec<Message>)>,
+    /// When it will have carried its backlog, if it is narrow.
+    busy_until: Time,
     is_closed: bool,
     next_dial: Time,
 }
@@ -26,14 +31,38 @@ struct Link {
 #[derive(Default)]
 pub struct Network {
     links: FxHashMap<(Incarnation, Incarnation), Link>,
+    /// For each node whose links are narrow: how long a message takes, and until when.
+    narrow: FxHashMap<NodeId, (Duration, Time)>,
 }
 
 impl Network {
-    pub fn send(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>, env: &mut Env) {
+    pub fn narrow(&mut self, node: NodeId, per_message: Duration, until: Time) {
+        self.narrow.insert(node, (per_message, until));
+    }
+
+    pub fn send(&mut self, from: Peer, to: Incarnation, mut messages: Vec<Message>, env: &mut Env) {
         let link = self.links.entry((from.incarnation, to)).or_default();
-        if !link.is_closed {
+        if link.is_closed {
+            return;
+        }
+        let deliver = || Action::Deliver { from: from.incarnation, to };
+        let narrow = self.narrow.get(&from.incarnation.node).filter(|&&(_, until)| env.now() < until);
+        let urgent: Vec<_> = messages.extract_if(.., |it| it.is_urgent()).collect();
+        if narrow.is_none() && link.batches.is_empty() {
+            messages.splice(..0, urgent);
+        } else if !urgent.is_empty() {
+            link.urgent.push_back((from, urgent));
+            env.soon(env.pace.link, deliver());
+        }
+        if let Some(&(per_message, until)) = narrow {
+            for message in messages {
+                link.busy_until = until.min(link.busy_until.max(env.now()) + per_message);
+                link.batches.push_back((from, vec![message]));
+                env.agenda.at(link.busy_until, deliver());
+            }
+        } else if !messages.is_empty() {
             link.batches.push_back((from, messages));
-            env.soon(env.pace.link, Action::Deliver { from: from.incarnation, to });
+            env.soon(env.pace.link, deliver());
         }
     }
 
@@ -46,7 +75,7 @@ impl Network {
         env: &mut Env,
     ) -> Option<Event> {
         let link = self.links.get_mut(&(from, to))?;
-        let (sender, messages) = link.batches.pop_front()?;
+        let (sender, messages) = link.urgent.pop_front().or_else(|| link.batches.pop_front())?;
         if machines.refuses(to.node) && env.now() >= link.next_dial {
             link.next_dial = env.now() + REDIAL;
             env.soon(env.pace.link, Action::Tell(from.node, Event::LinkBroke(to)));
@@ -59,7 +88,9 @@ impl Network {
         for (&(from, to), link) in &mut self.links {
             if from.node == node && end.is_none_or(|end| end == from || end == to) {
                 link.is_closed = true;
-                link.batches.truncate(env.rng.usize(..=link.batches.len()));
+                let kept = env.rng.usize(..=link.urgent.len() + link.batches.len());
+                link.urgent.truncate(kept);
+                link.batches.truncate(kept - link.urgent.len());
             }
         }
     }

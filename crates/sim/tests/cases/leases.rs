@@ -73,9 +73,7 @@ fn a_node_drains_while_its_attempts_wait_for_a_paused_submitter() {
     });
 }
 
-/// Open: known-60.
 #[test]
-#[should_panic(expected = "NoFalseDeath")]
 fn a_worker_outlives_its_submitters_falling_far_behind_at_one_stroke() {
     let task = Task::new([sleep(90.0)], vec![value(SMALL, &[])]);
     let (round, span) = (Duration::from_secs(14), Duration::from_secs(60));
@@ -84,9 +82,8 @@ fn a_worker_outlives_its_submitters_falling_far_behind_at_one_stroke() {
         .check(|report| saw(report, "task: run again", ..1));
 }
 
-/// Open: known-60. The driver wakes only for long enough to answer the request that has waited.
+/// The driver wakes only for long enough to answer the request that has waited.
 #[test]
-#[should_panic]
 fn a_worker_outlives_two_stalls_of_its_submitter_in_a_row() {
     let task = Task::new([sleep(90.0)], vec![value(SMALL, &[])]);
     let stall = Fault::Pause(Place::Node(0), Duration::from_secs(14));

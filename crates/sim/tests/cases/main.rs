@@ -4,6 +4,7 @@
 mod actors;
 mod allocation;
 mod background;
+mod backlogs;
 mod backups;
 mod broken;
 mod busy;

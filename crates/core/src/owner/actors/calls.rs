@@ -16,7 +16,7 @@ use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::streams;
 use crate::owner::tasks::stalling::may_return;
-use crate::owner::tasks::{Phase, shelving, starting};
+use crate::owner::tasks::{Phase, Task, shelving, starting};
 use crate::services::Services;
 use crate::timing::{DRIVER_GRACE_PERIOD, OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
 use crate::{
@@ -142,7 +142,8 @@ fn send(
 ) {
     let (id, task) = (services.placement.new_attempt(), state.results.owner.task(call));
     let line = state.actors.lines.get_mut(&actor).expect("it is due");
-    line.sent.push_back((id, call));
+    let Task { args, template, .. } = state.tasks.get(call).expect("it has a run");
+    line.add_sent(id, call, args.len() + template.code.len());
     line.sent_to = Some(address);
     let resumes = line.handed_back.take().is_some();
     state.tasks.cover(call, &mut state.results, services);

@@ -22,6 +22,10 @@ use crate::{
 /// Beyond those that the actor runs at once, this many of one caller's calls may be at its host.
 const WINDOW: usize = 4096;
 
+/// Beyond [`LEAST_WINDOW`] of them, their arguments may take only this much, since the link and the host keep them in memory.
+const WINDOW_BYTES: usize = 8 << 20;
+const LEAST_WINDOW: usize = 16;
+
 /// A caller that lacks a working address asks this often. The owner tells it of any change, but a verdict may drop that word.
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(500);
 
@@ -43,6 +47,8 @@ pub(super) struct Line {
     pub unsent: VecDeque<TaskSeq>,
     /// Those that are at the host, or whose outputs are being fetched from it. The oldest first.
     pub sent: VecDeque<(AttemptId, TaskSeq)>,
+    /// The sizes of the arguments of those that would not fit a whole window, and their sum.
+    large_sent: (VecDeque<(AttemptId, usize)>, usize),
     /// Where all of those went.
     pub sent_to: Option<ActorAddress>,
     /// Those that are to fail, as soon as it is known whether the actor is dead.
@@ -85,6 +91,7 @@ impl Line {
             caller,
             unsent,
             sent,
+            large_sent: Default::default(),
             sent_to,
             failing,
             status,
@@ -144,9 +151,10 @@ impl Line {
     pub fn open_address(&self, cx: &Context) -> Option<ActorAddress> {
         let address = self.address().filter(|it| !cx.suspicion.is_suspect(it.host))?;
         let Some(&(last, _)) = self.sent.back() else { return Some(address) };
+        let window = if self.large_sent.1 < WINDOW_BYTES { WINDOW } else { LEAST_WINDOW };
         let is_open = self.sent_to == Some(address)
             && self.handed_back.is_none_or(|first| last < first)
-            && self.sent.len() < WINDOW + address.concurrency as usize;
+            && self.sent.len() < window + address.concurrency as usize;
         is_open.then_some(address)
     }
 
@@ -157,8 +165,18 @@ impl Line {
             && self.sent_to.is_some_and(|it| cx.suspicion.is_suspect(it.host))
     }
 
+    pub fn add_sent(&mut self, attempt: AttemptId, call: TaskSeq, bytes: usize) {
+        self.sent.push_back((attempt, call));
+        if bytes > WINDOW_BYTES / WINDOW {
+            self.large_sent.0.push_back((attempt, bytes));
+            self.large_sent.1 += bytes;
+        }
+    }
+
     /// Returns whether it was there.
     pub fn remove_sent(&mut self, attempt: AttemptId) -> bool {
+        let (sizes, sum) = &mut self.large_sent;
+        *sum -= position(sizes, attempt).and_then(|index| sizes.remove(index)).map_or(0, |(_, bytes)| bytes);
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
