@@ -62,6 +62,8 @@ pub(crate) struct Suspicion {
     /// When the first and the last of the latest run of late answers came.
     late_answers: Range<Time>,
     ticked: Option<Time>,
+    /// When this node last woke from a pause.
+    woke: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -151,6 +153,13 @@ impl Suspicion {
 
     pub fn has_heard_since(&self, node: NodeId, since: Time) -> bool {
         self.last_heard.get(&node).is_some_and(|&heard| heard > since)
+    }
+
+    /// Whether this node is behind with its messages or has just been paused, so that its peers have had no answers from it.
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        self.inbound_lag.is_behind(now)
+            || self.ticked.is_some_and(|ticked| now - ticked >= OWN_PAUSE)
+            || self.woke.is_some_and(|woke| now - woke < OWN_PAUSE)
     }
 
     pub fn is_late(&self, node: NodeId, now: Time) -> bool {
@@ -361,6 +370,7 @@ impl Suspicion {
         remote_machine: impl Fn(NodeId) -> Option<IpAddr>,
     ) -> Overdue {
         self.ticked = Some(now);
+        self.woke = (gap >= OWN_PAUSE).then_some(now).or(self.woke);
         self.excuse(gap, now);
         self.review_isolation(gap, now);
         self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);

@@ -42,11 +42,6 @@ impl Remains {
             || !self.footprint.drafts_of_forks().is_empty()
     }
 
-    /// Kills the processes, and waits for none.
-    pub fn kill(&self) {
-        find(std::slice::from_ref(self)).iter().for_each(|it| _ = it.kill());
-    }
-
     /// With an older tag, it may be a daemon's. Or a pool that an earlier task left in the group has started it for this attempt.
     pub fn may_be_of_attempt(&self, process: &Process, tag: WorkerTag) -> bool {
         self.footprint.began().is_some_and(|began| tag.0 == self.footprint.tag() || process.started() > began)
@@ -72,6 +67,11 @@ impl Remains {
         });
         [doomed, unclear].concat()
     }
+}
+
+/// Kills the processes, and waits for none. It reads the machine's whole table of processes.
+pub fn kill(all: &[Remains]) {
+    find(all).iter().for_each(|it| _ = it.kill());
 }
 
 /// Kills the processes, waits until they have exited, and removes the drafts. It reads the machine's whole table of processes.

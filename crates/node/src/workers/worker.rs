@@ -239,20 +239,25 @@ impl Worker {
         (self.life, self.dead_by) = (Life::Dead, None);
     }
 
-    /// It can run no more of its own code, so its tasks need not wait for its exit.
-    pub fn write_off_if_unkillable(&mut self, now: Instant, events: &mut Vec<Event>) {
-        if self.dead_by.take_if(|due| *due <= now).is_some() {
-            let process = self.process;
-            tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");
-            self.is_written_off = true;
-            self.remains.kill();
-            self.channel.drain(|request| events.push(Event::Request(process, request)));
-            events.push(Event::Lingering {
-                process,
-                exit: Exit::Signal(Signal::KILL.as_raw()),
-                claimed: self.turnstile.position(),
-            });
+    /// True only once, when a killed worker has long failed to exit.
+    pub fn has_turned_unkillable(&mut self, now: Instant) -> bool {
+        self.dead_by.take_if(|due| *due <= now).is_some()
+    }
+
+    /// It can run no more of its own code, so its tasks need not wait for its exit. Its remains must have been killed.
+    pub fn write_off(&mut self, events: &mut Vec<Event>) {
+        if self.life == Life::Dead {
+            return;
         }
+        let process = self.process;
+        tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");
+        self.is_written_off = true;
+        self.channel.drain(|request| events.push(Event::Request(process, request)));
+        events.push(Event::Lingering {
+            process,
+            exit: Exit::Signal(Signal::KILL.as_raw()),
+            claimed: self.turnstile.position(),
+        });
     }
 
     /// Only for a process that is dead. If it `has_left_processes`, the caller is to report their end.
