@@ -143,7 +143,10 @@ impl Ledger {
         let batches = &mut self.waiting[class as usize];
         let batch = batches.front_mut()?;
         let bytes = batch.split_to(batch.len().min(SEGMENT_BYTES));
-        let ends_batch = batches.pop_front_if(|batch| batch.is_empty()).is_some();
+        let ends_batch = batch.is_empty();
+        if ends_batch {
+            batches.pop_front();
+        }
         let number = self.acked + self.unacked.len() as u64;
         self.unacked.push_back((Segment { number, ends_batch, class }, bytes));
         Some(())
