@@ -597,9 +597,6 @@ def test_control_a_queue_is_not_much_slower_with_twenty_readers(cluster):
 
 
 OPEN_CASES = {
-    "test_a_stream_of_calls_to_an_actor_does_not_fill_its_nodes_memory": "squeeze-1?",
-    "test_an_actor_outlasts_a_backlog_of_calls_on_its_drivers_link": "squeeze-2",
-    "test_tasks_finish_though_they_print_faster_than_their_drivers_link": "squeeze-3",
     "test_an_actor_outlasts_the_end_of_another_job_with_many_actors": "squeeze-4",
     "test_a_preempted_actor_finishes_its_clean_up": "squeeze-5",
     "test_a_preempted_task_waits_for_its_thread": "squeeze-10",
@@ -612,8 +609,6 @@ OPEN_CASES = {
 }
 
 EXPECTED_ERRORS = {
-    "test_an_actor_outlasts_a_backlog_of_calls_on_its_drivers_link": ("ActorDiedError", "results.py"),
-    "test_tasks_finish_though_they_print_faster_than_their_drivers_link": "for four tasks of 45 s to finish",
     "test_an_actor_outlasts_the_end_of_another_job_with_many_actors": "ActorDiedError",
     "test_a_preempted_actor_finishes_its_clean_up": "clean-up to save its rows",
     "test_a_preempted_task_waits_for_its_thread": "has not ended",
