@@ -37,8 +37,10 @@ def run(script):
         program = script(PRELUDE + settings + textwrap.dedent(source))
         try:
             return program.succeed(within_s).strip()
-        except subprocess.TimeoutExpired:
-            pytest.fail(f"The script is still running after {within_s} s. {program.output[-1500:]}")
+        except subprocess.TimeoutExpired as expiry:
+            raise AssertionError(
+                f"The script is still running after {within_s} s. {program.output[-1500:]}"
+            ) from expiry
 
     return run
 

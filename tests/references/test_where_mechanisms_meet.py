@@ -425,6 +425,8 @@ OPEN_CASES = {
 }
 
 EXPECTED_ERRORS = {
+    "test_a_long_task_with_backups_ends_though_its_node_stalls_twice_and_dies": "GetTimeoutError",
+    "test_a_cancel_interrupts_a_task_that_has_moved_from_a_silent_node": "for the task to be interrupted",
     "test_a_handed_over_result_of_an_unverified_input_outlives_its_node": "NondeterministicTaskError",
     "test_a_handed_over_chain_is_rebuilt_on_its_own_kind_of_node": "NondeterministicTaskError",
     "test_a_task_that_a_generator_has_handed_over_outlives_the_generators_time_limit": "TaskCancelledError",

@@ -15,7 +15,7 @@ use crate::wire::brief_arguments;
 use crate::{
     CallSketch, Condition, Cursor, Dossier, FailedCall, Failure, Happening, Holding, JobId, Label, Obstacle,
     Page, PastCall, ProcessId, Progress, Provenance, Recipe, ResultId, Seq, Set, Site, Sketch, Step, Stock,
-    TaskQuery, TaskRow, TaskSeq, TaskState, Use, UseKind, Volume,
+    TaskId, TaskQuery, TaskRow, TaskSeq, TaskState, Use, UseKind, Volume,
 };
 
 /// How many entries and handles one page looks at.
@@ -26,6 +26,12 @@ const ANCESTORS: usize = 48;
 const INPUTS: usize = 8;
 
 impl Owners {
+    /// Whether an attempt of the task has returned, and its owner has yet to secure the outputs.
+    pub fn is_securing(&self, task: TaskId) -> bool {
+        let run = self.get(task.owner).and_then(|owner| owner.state.tasks.get(task.seq)?.run.as_ref());
+        run.is_some_and(|run| matches!(run.phase, Phase::Securing { .. }))
+    }
+
     pub fn dossier(&self, result: ResultId, diagnostics: &Diagnostics, calendar: Calendar) -> Dossier {
         let Diagnostics { history, nans, .. } = diagnostics;
         let owner = self.get(result.owner).map(|owner| owner.parts());

@@ -47,6 +47,7 @@ exemptions! {
     SubmitterCutOff,
     InputsOwnerDiedUnheard,
     ContainersOwnerDied,
+    HolderAwaitsRelisting,
 
     // Promise 3: memory is reclaimed late.
     ReclaimAwaitsNode,
@@ -55,12 +56,14 @@ exemptions! {
     BytesInUse,
     LoansOfSilentDriver,
     ResultsOfSilentDriver,
+    HeldByWaitingTask,
 
     // Promise 4: a read fails late, or succeeds.
     ReaderPaused,
     OwnersNodeUnreachable,
     NodeBehind,
     AnswerInFlight,
+    ReaderHasState,
 
     // Promise 5: a task never runs, or its result has two values.
     Cancelled,
@@ -85,6 +88,7 @@ exemptions! {
     GeneratorStopped,
     DriverGone,
     NodeDeclaredDead,
+    ActorEnded,
 
     // A value is rebuilt, perhaps needlessly.
     RebuildAfterFault,
@@ -99,13 +103,14 @@ exemptions! {
     TaskAwaitsCopies,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
-    TaskAwaitsLargerStore,
     JobAwaitsQuorum,
     TaskAwaitsChildren,
     TaskAwaitsRefund,
     TaskAwaitsIsolation,
     TaskAwaitsLease,
     TaskHeldBack,
+    TaskHasReturned,
+    TwinAwaitsOriginal,
     NodeIsolatesTask,
     TaskAwaitsCalm,
     NodeAwaitsInputs,

@@ -39,6 +39,7 @@ pub struct Life {
     pub table_closed: Option<Time>,
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
+    pub was_killed: bool,
     pub died_with_node: bool,
     /// It is an actor that has been told that no handle of it is left.
     pub is_retiring: bool,
@@ -149,6 +150,7 @@ impl History {
                 leaves_its_table: false,
                 table_closed: None,
                 was_retired: false,
+                was_killed: false,
                 died_with_node: false,
                 is_retiring: false,
                 is_confined: false,

@@ -66,8 +66,10 @@ impl Oracle {
         } else {
             "table: closed once empty"
         });
+        // The tasks of a killed actor are given up with it, though its node keeps its table.
+        let is_killed_actor = self.is_actor(owner) && self.history.life(owner).was_killed;
         self.end_inherited(owner, env.now());
-        self.history.life_mut(owner).was_retired = !is_cut_short;
+        self.history.life_mut(owner).was_retired = !is_cut_short && !is_killed_actor;
         Ok(())
     }
 

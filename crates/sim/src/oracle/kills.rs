@@ -27,9 +27,10 @@ impl Oracle {
         transfers: &Transfers,
         env: &mut Env,
     ) -> Checked {
-        if !self.history.is_dead(worker) && !self.is_actor_to_end(worker, env) {
-            let is_allowed =
-                env.exemptions.grant(self.why_killed(worker, death, machines, transfers, env), worker);
+        if !self.history.is_dead(worker) {
+            let as_actor = self.is_actor_to_end(worker, env).then_some(Exemption::ActorEnded);
+            let exemption = as_actor.or_else(|| self.why_killed(worker, death, machines, transfers, env));
+            let is_allowed = env.exemptions.grant(exemption, worker);
             let last_task = self.history.life(worker).ran.last().copied();
             ensure!(
                 is_allowed,

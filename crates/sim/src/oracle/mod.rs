@@ -199,6 +199,8 @@ pub struct Oracle {
     audited_at: Time,
     ended_since_audit: Vec<TaskId>,
     garbage: FxHashMap<ResultId, Garbage>,
+    /// When each pending task was last seen to have cause to wait, while nothing ran.
+    waited_at_rest: FxHashMap<TaskId, Time>,
     waits: Waits,
     actors: Actors,
     dormant: Dormant,
@@ -505,6 +507,7 @@ impl Oracle {
         let is_false_start = life.ran.is_empty() && !matches!(death, Death::Killed | Death::WithNode);
         let life = self.history.life_mut(process);
         life.was_false_start = is_false_start;
+        life.was_killed = death == Death::Killed;
         if !life.is_inherited {
             (life.died, life.was_retired) = (Some(env.now()), death == Death::Retired);
             life.died_with_node = death == Death::WithNode;

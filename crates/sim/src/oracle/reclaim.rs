@@ -113,9 +113,15 @@ impl Oracle {
         ended.is_none_or(|ended| ended >= time)
     }
 
+    /// Whether the result is counted as held. A stream holds its next item before that is made, which keeps nothing.
+    fn is_kept(&self, result: ResultId, machines: &Machines) -> bool {
+        let is_item = || self.call(result).is_some_and(|it| it.has_item(result));
+        machines.is_held(result) && !(is_item() && self.values_of(result).next().is_none())
+    }
+
     /// Each result that is counted as held or has copies in shared memory, with those copies.
     fn remains(&self, machines: &Machines) -> FxHashMap<ResultId, Vec<(NodeId, Extent)>> {
-        let held = self.results.keys().filter(|&&result| machines.is_held(result));
+        let held = self.results.keys().filter(|&&result| self.is_kept(result, machines));
         let mut remains: FxHashMap<_, _> =
             held.copied().chain(self.running_actors()).map(|result| (result, Vec::new())).collect();
         for machine in machines.running() {
@@ -265,23 +271,54 @@ impl Oracle {
             && machine.core.owners_of_copies().all(is_gone_in_silence)
     }
 
-    /// What handles lead to, also through the stalled tasks whose results they hold.
-    fn live_at_rest(&self, pending: &[Rc<Call>], since: Time) -> FxHashSet<ResultId> {
+    /// Whether a task has cause to stay pending in a cluster at rest, though nobody may hold its results.
+    /// Whether it may wait beside an idle node is for `starvation.rs` to judge.
+    fn may_wait_at_rest(&self, call: &Call, plan: &Plan, machines: &Machines, env: &Env) -> bool {
+        let awaits_last_try = || {
+            call.attempts.borrow().last_failure().is_some()
+                && machines.running().any(|it| self.may_be_kept_from(call, it.id, machines, env))
+        };
+        let awaits_copy = || {
+            let inputs = call.inputs.iter().flat_map(|&input| self.lineage_of(input));
+            inputs
+                .filter(|&input| self.call(input).is_some_and(|maker| self.has_differed(maker)))
+                .flat_map(|input| self.nodes_that_had(input))
+                .filter_map(|node| self.history.stopped.get(&node))
+                .any(|&at| env.now() - at < EXPECTED_BACK_FOR)
+        };
+        self.dormant.contains(call.id)
+            || self.awaits_larger_store(call, plan, machines, env)
+            || self.may_be_held_back(call, machines, env)
+            || awaits_last_try()
+            || awaits_copy()
+    }
+
+    /// The results of the tasks that have had cause to wait since then and of those that need them, and what they were given.
+    fn held_by_waiting_tasks(&self, since: Time) -> Vec<ResultId> {
+        let waiting = self.waited_at_rest.iter().filter(|&(_, &at)| at >= since).map(|(&task, _)| task);
+        let waiting: FxHashSet<_> = waiting.collect();
+        let is_waiting = |result| self.call(result).is_some_and(|it| waiting.contains(&it.id));
+        let calls = self.calls.iter().filter(|call| {
+            !waiting.is_empty() && self.lineage(call.id.first_output()).into_iter().any(is_waiting)
+        });
+        let snapshots =
+            self.input_snapshots_of(&calls.clone().cloned().collect::<Vec<_>>()).collect::<Vec<_>>();
+        calls.flat_map(|call| call.handles().chain(call.outputs())).chain(snapshots).collect()
+    }
+
+    /// What handles and `other_roots` lead to, also through the stalled tasks whose results they hold.
+    fn live_at_rest(
+        &self,
+        other_roots: Vec<ResultId>,
+        pending: &[Rc<Call>],
+        since: Time,
+    ) -> FxHashSet<ResultId> {
         let with_inside = |roots: Vec<_>| self.with_all_inside(roots, |it| self.was_owned_at(it, since));
-        let mut live =
-            with_inside(self.holds.held_since(since).chain(self.items_open_since(since)).collect());
+        let handles = self.holds.held_since(since).chain(self.items_open_since(since));
+        let mut live = with_inside(handles.chain(other_roots).collect());
         // A task is submitted after those that make its inputs.
         for call in pending.iter().rev() {
-            // One that nobody has read is to run all the same, and waits for a node that may come back with its input.
-            let awaits_copy = || {
-                let inputs = call.inputs.iter().flat_map(|&input| self.lineage_of(input));
-                inputs
-                    .filter(|&input| self.call(input).is_some_and(|maker| self.has_differed(maker)))
-                    .flat_map(|input| self.nodes_that_had(input))
-                    .filter_map(|node| self.history.stopped.get(&node))
-                    .any(|&at| since - at < EXPECTED_BACK_FOR)
-            };
-            if call.outputs().any(|output| live.contains(&output)) || awaits_copy() {
+            if call.outputs().any(|output| live.contains(&output)) {
                 live.extend(with_inside(call.handles().collect()));
                 live.extend(self.input_snapshots_of(std::slice::from_ref(call)));
             }
@@ -301,44 +338,33 @@ impl Oracle {
         env: &mut Env,
     ) -> Checked {
         // A pending task may be waiting for a download, and a slow link can make that last any time.
-        let has_dormant = pending.iter().any(|call| self.dormant.contains(call.id));
-        if has_dormant
-            || !self.running.is_empty()
-            || !self.reads.is_empty()
-            || transfers.is_any_under_way(machines)
-        {
+        if !self.running.is_empty() || !self.reads.is_empty() || transfers.is_any_under_way(machines) {
             self.active_at = env.now();
+        } else {
+            for call in pending {
+                if self.may_wait_at_rest(call, plan, machines, env) {
+                    self.waited_at_rest.insert(call.id, env.now());
+                }
+            }
         }
         let calm_since =
             self.active_at.max(env.troubles.end_of(|trouble| !matches!(trouble, Trouble::DiskFull(_))));
         if env.now() - calm_since <= RECLAIM_LIMIT {
             return Ok(());
         }
-        if let Some(call) = pending.iter().find(|call| self.awaits_larger_store(call, plan, machines, env)) {
-            env.exemptions.grant(Exemption::TaskAwaitsLargerStore, call.id);
-            self.active_at = env.now();
-            return Ok(());
-        }
-        if let Some(call) = pending.iter().find(|call| self.may_be_held_back(call, machines, env)) {
-            env.exemptions.grant(Exemption::TaskHeldBack, call.id);
-            self.active_at = env.now();
-            return Ok(());
-        }
-        // A last try waits for a node that is restarting. Whether it may is for `starvation.rs` to judge.
-        let awaits_last_try = |call: &&Rc<Call>| {
-            call.attempts.borrow().last_failure().is_some()
-                && machines.running().any(|it| self.may_be_kept_from(call, it.id, machines, env))
-        };
-        if let Some(call) = pending.iter().find(awaits_last_try) {
-            env.exemptions.grant(Exemption::NodeFailedTasks, call.id);
-            self.active_at = env.now();
-            return Ok(());
-        }
         env.coverage.count("audit: of reclaimed memory");
         let since = env.ago(RECLAIM_LIMIT);
-        let live = self.live_at_rest(pending, since);
+        if self.check_holds_only(self.live_at_rest(Vec::new(), pending, since), machines).is_err() {
+            let waiting = self.held_by_waiting_tasks(since);
+            self.check_holds_only(self.live_at_rest(waiting, pending, since), machines)?;
+            env.exemptions.grant(Exemption::HeldByWaitingTask, ());
+        }
+        self.check_copies_at_rest(plan, machines, env)
+    }
+
+    fn check_holds_only(&self, live: FxHashSet<ResultId>, machines: &Machines) -> Checked {
         for &result in self.results.keys().filter(|result| !live.contains(result)) {
-            let is_held = machines.is_held(result);
+            let is_held = self.is_kept(result, machines);
             ensure!(!is_held, Reclaimed, result, "it is still held, 30 s after its last reference went");
         }
         let live: FxHashSet<_> = live.into_iter().flat_map(|result| self.with_originals(result)).collect();
@@ -350,6 +376,6 @@ impl Oracle {
             let is_tidy = usage.store_objects <= needed && (needed > 0 || usage.store_bytes == 0);
             ensure!(is_tidy, Reclaimed, None, "{:?} needs {needed} objects, and has {usage:?}", machine.id);
         }
-        self.check_copies_at_rest(plan, machines, env)
+        Ok(())
     }
 }

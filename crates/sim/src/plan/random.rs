@@ -49,7 +49,12 @@ impl Plan {
         let (mut plan, has_doubts) = match rng.u8(..5) {
             0 => (Self::with_doubts(seed), true),
             1 => (Self::with_small_drivers(seed), true),
-            2 => (Self::with_writers(seed), false),
+            2 => {
+                let mut plan = Self::with_writers(seed);
+                // The other kinds' tasks may need it.
+                plan.nodes[1].resources.named.insert(LICENCE.into(), 2 * UNIT);
+                (plan, false)
+            }
             _ => (Self::from_seed(seed), false),
         };
         if rng.bool() {

@@ -13,6 +13,15 @@ fn the_mended_seeds_of_the_release_keep_every_promise() {
     plain.into_iter().chain([Plan::with_writers(9753)]).for_each(|plan| drop(passes(&plan)));
 }
 
+/// In each a task has returned, an item is unmade, or a killed actor's task has not run. The promises allow those.
+#[test]
+fn the_seeds_that_the_oracle_had_misjudged_keep_every_promise() {
+    let small_drivers = [84000074, 84000673].map(Plan::with_small_drivers);
+    let generators = [84001206, 84001707].map(Plan::with_generators);
+    let actors = [84001374, 84001731, 84001752].map(Plan::with_actors);
+    small_drivers.iter().chain(&generators).chain(&actors).for_each(|plan| drop(passes(plan)));
+}
+
 /// Open: known-61, from seeds 65015528 and 65018857. The driver learns the node's address, but not its resources.
 #[test]
 #[should_panic(expected = "NoStarvation")]
@@ -85,7 +94,7 @@ fn a_task_whose_worker_always_dies_after_handing_over_is_told_the_cause() {
 #[test]
 #[should_panic(expected = "OneAttemptAtATime")]
 fn the_children_of_an_attempt_that_lost_to_its_backup_do_not_run_beside_the_winners() {
-    passes(&Plan::with_actors(82001834));
+    passes(&Plan::with_generators(82000412));
 }
 
 /// Open: core-83.

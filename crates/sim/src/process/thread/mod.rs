@@ -266,7 +266,9 @@ impl Thread {
                 let (inputs, carried) = (self.row.results(inputs), self.row.results(carried));
                 let parent = self.attempt().map(|attempt| attempt.id);
                 let submission = Submission { parent, task: task.clone(), inputs, carried, names_known };
-                let handles = client.submit(submission, self.dormant.map(|group| (group, None)), scene);
+                // A real driver never submits a generator dormant.
+                let dormant = self.dormant.filter(|_| task.stream.is_none());
+                let handles = client.submit(submission, dormant.map(|group| (group, None)), scene);
                 if let Some(options) = task.stream {
                     self.close_stream(client, scene);
                     self.reader = Some(Reader::new(handles[0].clone(), options));
