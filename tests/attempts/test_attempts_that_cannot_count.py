@@ -700,24 +700,13 @@ def test_control_a_driver_hears_that_an_actors_node_has_crashed(cluster, tmp_pat
 
 
 OPEN_CASES = {
-    "test_a_losing_attempt_does_not_replace_the_file_of_a_finished_task": "witness-1",
-    "test_an_attempt_behind_a_cut_does_not_replace_the_file_of_a_finished_task": "witness-2",
-    "test_a_fallback_does_not_become_the_result_by_way_of_a_file": "witness-2",
-    "test_a_fallback_does_not_reach_an_actor_through_a_child": "witness-3",
-    "test_a_provisional_error_fails_no_task_for_good": "witness-4",
     "test_a_task_with_retry_exceptions_that_has_drawn_survives_its_node": "witness-5",
     "test_a_task_whose_threads_submit_children_that_draw_survives_its_node": "witness-6",
     "test_a_batch_whose_items_submit_children_that_draw_survives_its_node": "witness-6",
     "test_every_attempt_of_a_reader_is_given_the_same_kept_value": "witness-7",
     "test_a_task_that_was_handed_over_twice_outlives_the_outer_worker": "witness-8",
-    "test_a_generator_that_yields_handles_survives_a_pause_of_its_driver": "witness-9",
-    "test_an_item_that_a_child_has_taken_survives_a_pause_of_the_driver": "witness-9",
     "test_a_handed_over_failure_keeps_an_exception_that_has_a_handle": "witness-10",
     "test_actors_with_default_options_keep_off_spot_nodes": "witness-11",
     "test_docs_1_a_drain_rebuilds_nothing_of_a_driver_that_was_declared_dead": "docs-1",
     "test_core_94_a_driver_hears_that_an_actors_node_has_crashed_in_its_drain": "core-94",
-}
-
-EXPECTED_ERRORS = {
-    "test_an_attempt_behind_a_cut_does_not_replace_the_file_of_a_finished_task": "no price",
 }

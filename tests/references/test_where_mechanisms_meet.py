@@ -412,21 +412,16 @@ def test_control_with_no_head_a_generator_runs_again_if_its_node_is_lost_earlier
 
 
 OPEN_CASES = {
-    "test_a_long_task_with_backups_ends_though_its_node_stalls_twice_and_dies": "seams-1",
-    "test_the_children_of_two_attempts_do_not_overlap_after_a_short_pause": "seams-2",
     "test_a_handed_over_result_of_an_unverified_input_outlives_its_node": "seams-3",
     "test_a_handed_over_chain_is_rebuilt_on_its_own_kind_of_node": "seams-4",
     "test_a_twins_child_does_not_run_beside_the_child_of_an_original_that_has_returned": "seams-5",
     "test_a_twin_does_not_run_beside_its_original_once_the_lender_is_back": "seams-6",
     "test_a_task_that_a_generator_has_handed_over_outlives_the_generators_time_limit": "seams-7?",
     "test_a_handed_over_chain_is_not_repeated_from_its_start": "seams-8",
-    "test_a_cancel_interrupts_a_task_that_has_moved_from_a_silent_node": "seams-9",
     "test_with_no_head_a_generator_runs_again_if_its_node_is_lost_as_it_hands_over": "seams-10",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_long_task_with_backups_ends_though_its_node_stalls_twice_and_dies": "GetTimeoutError",
-    "test_a_cancel_interrupts_a_task_that_has_moved_from_a_silent_node": "for the task to be interrupted",
     "test_a_handed_over_result_of_an_unverified_input_outlives_its_node": "NondeterministicTaskError",
     "test_a_handed_over_chain_is_rebuilt_on_its_own_kind_of_node": "NondeterministicTaskError",
     "test_a_task_that_a_generator_has_handed_over_outlives_the_generators_time_limit": "TaskCancelledError",

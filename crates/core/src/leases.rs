@@ -20,7 +20,7 @@ use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
 use crate::{Ancestors, AttemptId, AttemptName, Extension, Message, NodeId, TaskId, Terms, Time};
 
 /// It ends before the submitter could suspect this node, even if that is noticed a tick late.
-const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
+pub(crate) const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
 
 /// A node that wakes only for its heartbeats still has time to renew a lease that is fresh for this much longer.
 const RENEW_BEFORE: Duration = Duration::from_millis(750);
@@ -95,6 +95,8 @@ pub(crate) struct Parent {
     pub is_leased: bool,
     /// One of its children has failed for good.
     pub has_failed_child: bool,
+    /// One of its descendants has used an actor.
+    pub has_user_of_actors: bool,
     /// Its children's ancestors, of which it is the last.
     pub line: Ancestors,
     pub driver: NodeId,
@@ -378,6 +380,19 @@ impl Leases {
         self.parents.entry(id).and_modify(|parent| parent.terms.is_confined = false);
     }
 
+    /// Returns whether the attempt has children, and this is news.
+    pub fn note_lost(&mut self, id: SlotId) -> bool {
+        self.parents.get_mut(&id).is_some_and(|parent| !std::mem::replace(&mut parent.terms.has_lost, true))
+    }
+
+    /// A descendant has used an actor. Returns the child's parent, if that is news.
+    pub fn note_use_of_actors(&mut self, child: TaskId) -> Option<(SlotId, TaskId)> {
+        let id = *self.parent_of.get(&child)?;
+        let parent = self.parents.get_mut(&id)?;
+        let task = parent.line.names().last()?.task;
+        (!std::mem::replace(&mut parent.has_user_of_actors, true)).then_some((id, task))
+    }
+
     pub fn parent(&self, id: SlotId) -> Option<&Parent> {
         self.parents.get(&id)
     }
@@ -395,12 +410,16 @@ impl Leases {
         self.parent_of(child).is_some_and(|(_, parent)| parent.terms.is_confined)
     }
 
+    pub fn has_lost_parent(&self, child: TaskId) -> bool {
+        self.parent_of(child).is_some_and(|(_, parent)| parent.terms.has_lost)
+    }
+
     /// What an attempt of a task that is owned here takes from its parent. Its runner was last granted a lease at `granted`.
     pub fn terms_for(&self, task: TaskId, runner: NodeId, granted: Time, cx: &Context) -> Terms {
         let Some((id, parent)) = self.parent_of(task) else { return Terms::default() };
-        let (is_confined, lessor) = (parent.terms.is_confined, nearest_lessor(parent, cx));
+        let (Terms { is_confined, has_lost, .. }, lessor) = (parent.terms, nearest_lessor(parent, cx));
         if !parent.is_leased {
-            return Terms { is_confined, ..Terms::default() };
+            return Terms { is_confined, has_lost, ..Terms::default() };
         }
         let covers = |node| self.by_submitter.get(&node).is_none_or(|lease| lease.covers_children);
         let lag = if !self.revoked.contains(&id) && (runner == cx.me.node || lessor.is_none_or(covers)) {
@@ -408,7 +427,7 @@ impl Leases {
         } else {
             LEASE
         };
-        Terms { level: parent.terms.level.saturating_add(1), lag_ms: lag_ms(lag), is_confined }
+        Terms { level: parent.terms.level.saturating_add(1), lag_ms: lag_ms(lag), is_confined, has_lost }
     }
 
     /// Whether a lease that is granted now might lag for some child. It does not while all is well.

@@ -161,21 +161,12 @@ fn sees_gap(world: &World, thread: &Thread) -> bool {
             Cause::OwnerLost => home(world, failure.result.owner).is_some(),
             // It was judged in the task that raised it.
             Cause::Raised { .. } => false,
-            Cause::Cancelled => !has_lost_confined(world, failure.result.owner),
             _ => true,
         },
         // The client reports this as the loss of the value's owner.
         Phase::Refused(Cover::Value(outer)) => home(world, outer.owner).is_some(),
         _ => false,
     }
-}
-
-/// Whether the owner is a confined worker, and the driver has read all that it wanted. A child of its that must write is then
-/// cancelled, since it would reopen a finished file.
-fn has_lost_confined(world: &World, owner: OwnerId) -> bool {
-    let mut drivers = world.all_processes().filter(|it| it.id.process == ProcessId::DRIVER);
-    world.all_processes().any(|it| it.id == owner && it.is_confined)
-        && drivers.all(|it| it.threads.iter().all(|it| it.ops.is_empty() && matches!(it.phase, Phase::Ready)))
 }
 
 /// The machine of an owner that is alive.

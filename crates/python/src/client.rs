@@ -544,6 +544,17 @@ impl Client {
         Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
     }
 
+    /// Returns once the calling thread's task may publish a file. If its attempt cannot count, the node kills this worker.
+    fn confirm_attempt(&self, py: Python<'_>) -> PyResult<()> {
+        let Some(footprint) = crate::worker::footprint::of_this_process() else { return Ok(()) };
+        // Exit handlers run in the task's thread, after the task has been stopped.
+        let is_exit_work = footprint.must_wind_up() && self.activity.is_own_thread();
+        if self.activity.caller() == tenure_core::Caller::Task && !is_exit_work {
+            self.open_session()?.channel.ask(py, None, Request::ConfirmAttempt)?;
+        }
+        Ok(())
+    }
+
     /// Whether the result of this name was lately heard to be freed. It takes no hold.
     fn is_freed(&self, py: Python<'_>, name: &[u8]) -> PyResult<bool> {
         is_hinted(py, self.open_session()?, Hint::IsFreed(handle::parse_name(name)?))

@@ -31,7 +31,7 @@ fn is_safe(attribute: &str) -> bool {
         "submit" | "put" | "get" | "wait" => true,
         // The package uses these to send calls and output and to load code, and shows a task none of their answers.
         "define" | "defined" | "session_key" | "running_task" | "want" | "print" | "expect_heir" => true,
-        "note_group_handles" | "leave_store" | "is_open" | "__class__" => true,
+        "note_group_handles" | "confirm_attempt" | "leave_store" | "is_open" | "__class__" => true,
         // These decide only where a batch's items run, and when a per-worker object is dropped.
         "submitter_has_no_backlog" | "is_freed" => true,
         _ => false,

@@ -170,6 +170,10 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
              The actor may answer later calls. To have calls wait for it and run again, set max_task_retries.",
             if *may_have_run { "may have run" } else { "has not run, and never will" }
         )),
+        Cause::GivenUp => TaskCancelledError::new_err(format!(
+            "{subject} was stopped, on node {node}, because the task that had submitted it was stopped or is to run \
+             again. That task's next attempt submits its own. Create handles that must outlive a task in the driver."
+        )),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),

@@ -162,6 +162,9 @@ pub enum Request {
     /// Follows a `Put` that was written straight to the disk. The answer is a `Waited`, which comes once the value has a
     /// mirror or no node takes one. It lists nothing if the disk has failed meanwhile, or the request has expired.
     ConfirmPut(RequestId, Seq),
+    /// The running task is about to publish a file. Answered by a `Waited`, which has one index once the node has a fresh lease
+    /// and none if the request has expired. If the attempt cannot count, the worker is killed instead.
+    ConfirmAttempt(RequestId),
 }
 
 /// What a worker has to do before it ends: handlers and finalizers to run, and files to close.

@@ -5,7 +5,7 @@ use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
     ActorAddress, ActorId, ActorMessage, ActorRequest, AttemptId, CallEnd, Caller, Killing, Life, Message,
-    NodeId, Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    NodeId, Outcome, OwnerId, ProcessId, Reply, TaskId, Violation, Wanter, require,
 };
 
 impl Node {
@@ -197,11 +197,24 @@ impl Node {
         let had_state = self.runner.has_state(process);
         let is_allowed = self.runner.allows_use_of_actors(process, &mut self.services.cx);
         if is_allowed && !had_state {
-            self.runner
-                .open_reads(process)
-                .for_each(|request| self.reads.note_state(ReadId { process, request }));
+            self.note_state(process);
         }
         is_allowed
+    }
+
+    /// A task that is owned here has used an actor, or has a descendant that has.
+    pub(super) fn on_child_used_actors(&mut self, child: TaskId) {
+        if let Some((slot, task)) = self.services.leases.note_use_of_actors(child)
+            && let Some(process) = self.runner.on_descendant_used_actors(slot, task, &mut self.services.cx)
+        {
+            self.note_state(process);
+        }
+    }
+
+    pub(super) fn note_state(&mut self, process: ProcessId) {
+        self.runner
+            .open_reads(process)
+            .for_each(|request| self.reads.note_state(ReadId { process, request }));
     }
 
     /// Call it before the process's owner submits a call of this actor.

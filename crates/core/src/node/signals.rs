@@ -39,7 +39,8 @@ impl Node {
                     self.runner.on_told(read, &loss, has_waited, &services.cx)
                 }
                 Signal::PassingFailure(read, failure) => {
-                    self.runner.on_passing_failure(read, failure, &services.cx)
+                    self.runner.on_passing_failure(read, failure, &services.cx);
+                    self.void_children_if_misled(read.process);
                 }
                 Signal::WithheldFailure { item, failure, since } => {
                     self.on_withheld_failure(item, &failure, since)

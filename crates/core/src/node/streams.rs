@@ -66,7 +66,11 @@ impl Node {
         if owner.take_used_other_platforms() {
             self.runner.on_other_platforms(process);
         }
+        let had_state = self.runner.has_state(process);
         self.runner.on_yield(process, item, loaded_names, &mut self.services);
+        if !had_state && self.runner.has_state(process) {
+            self.note_state(process);
+        }
     }
 
     pub(super) fn on_stream_message(&mut self, from: NodeId, message: StreamMessage) {

@@ -465,24 +465,28 @@ impl Read {
         !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty() || !self.stalled.is_empty()
     }
 
-    /// Returns whether the answer is a failure that may pass, and has been kept from code with state.
+    /// Returns whether the answer is a failure that the reader is not shown yet. One that may pass is kept from code with state,
+    /// and one of a task that was given up from a worker whose own attempt may be next.
     fn withhold(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
+        let is_given_up = |failure: &Failure| {
+            failure.cause == Cause::GivenUp && !failure.is_final && item.read.process != ProcessId::DRIVER
+        };
         let failure = match answer {
-            Answer::Failed(failure) if self.has_state => failure.clone(),
+            Answer::Failed(failure) if self.has_state || is_given_up(failure) => failure.clone(),
             Answer::Refused(refusal) if self.has_state => {
                 refusal.into_failure(self.items[item.index as usize].0)
             }
             _ => return false,
         };
-        let may_pass = may_pass(&failure, cx);
-        if may_pass {
+        let is_withheld = is_given_up(&failure) || may_pass(&failure, cx);
+        if is_withheld {
             cx.signal(Signal::WithheldFailure {
                 item,
                 failure,
                 since: *self.withheld_since.get_or_insert(cx.now),
             });
         }
-        may_pass
+        is_withheld
     }
 
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.

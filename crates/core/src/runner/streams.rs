@@ -149,6 +149,8 @@ impl Runner {
         let slot = self.slots.slot(id);
         let would_count = worker.doubts.is_empty() && !worker.has_met_shutdown && !slot.met_passing_failure;
         let reach = if loaded_names || slot.has_used_actors { Reach::Names } else { slot.reach };
+        // Another attempt would make other handles, and might not give the same value where this one is kept.
+        slot.has_state |= would_count && (item.doubt.is_some() || !item.inner.is_empty());
         let lender = slot.lender(process, self.is_spot, &services.cx).filter(|_| !item.inner.is_empty());
         let producer = slot.producer.get_or_insert_default();
         if !would_count {

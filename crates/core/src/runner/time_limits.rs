@@ -84,7 +84,7 @@ fn held_up_for(
     store: &Store,
     now: Time,
 ) -> Option<Duration> {
-    if worker.lease_wait.is_some() {
+    if worker.awaits_lease() {
         return Some(Duration::MAX);
     }
     let id = |request: &RequestId| ReadId { process: worker.id, request: *request };

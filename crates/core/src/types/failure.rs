@@ -77,6 +77,9 @@ pub enum Cause {
     NoWorker(Exit),
     StoreFull(StoreFull),
     Cancelled,
+    /// The attempt that submitted it cannot count, so nobody is to finish it. Only a reader that outlives that attempt is told
+    /// (`runner/counting.rs`).
+    GivenUp,
     /// It may run only on the failure's node, which has gone, is not known or does not fit it.
     Unschedulable,
     ActorDied(crate::ActorEnd),
@@ -305,6 +308,13 @@ impl StoreFull {
             awaits_owners: false,
             is_for_second_copy: false,
         }
+    }
+}
+
+impl Cause {
+    /// Whether the task was stopped because it was no longer wanted, so that nothing has gone wrong with it.
+    pub fn is_withdrawal(&self) -> bool {
+        matches!(self, Self::Cancelled | Self::GivenUp)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptStage, Blob, Cause, Failure, JobId, Label, Moment, Resources, ResultId, Step, TaskId};
+use crate::{AttemptStage, Blob, Failure, JobId, Label, Moment, Resources, ResultId, Step, TaskId};
 
 const WHOLE_ARGUMENT_BYTES: usize = 16 << 10;
 const CUT_ARGUMENT_BYTES: usize = 1 << 10;
@@ -99,6 +99,6 @@ impl TaskRow {
 
 impl Failure {
     pub(crate) fn began_in(&self, task: TaskId) -> bool {
-        self.result == task.first_output() && self.cause != Cause::Cancelled
+        self.result == task.first_output() && !self.cause.is_withdrawal()
     }
 }

@@ -149,6 +149,7 @@ pub(crate) fn failed(of: ResultId, Failure { result, task, cause, .. }: &Failure
         }
         Cause::StreamDiffers => format!("ran again on {node}, and did not repeat its items"),
         Cause::Cancelled => "was cancelled".into(),
+        Cause::GivenUp => "was stopped with the attempt that had submitted it".into(),
         Cause::Unschedulable => format!("may run only on {node}, which has gone or does not fit it"),
         Cause::ActorDied(_) => "ended with the death of its actor".into(),
         Cause::ActorUnavailable { .. } => "got no answer from its actor".into(),

@@ -156,7 +156,10 @@ impl Oracle {
                 } else {
                     fate.deaths - fate.memory_deaths
                 };
-                such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
+                call.is_some_and(|call| {
+                    (such_deaths > 0 && self.is_spent(call))
+                        || (exit == Exit::Unknown && self.has_lost_its_lenders(call))
+                })
             }
             Cause::NodesCrashed(_) => is_poison(fate),
             Cause::Unschedulable => false,
@@ -179,11 +182,14 @@ impl Oracle {
             }
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
-                let is_orphan =
-                    |call| self.may_have_lost_ancestor(call, env).then_some(Exemption::AncestorGivenUp);
-                call.is_some_and(|call| {
-                    self.may_be_cancelled(call) || env.exemptions.grant(is_orphan(call), origin)
-                })
+                call.is_some_and(|call| self.may_be_cancelled(call))
+            }
+            Cause::GivenUp => {
+                ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as given up");
+                grant(
+                    Exemption::AncestorGivenUp,
+                    call.is_some_and(|call| self.may_have_lost_ancestor(call, env)),
+                )
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
@@ -195,6 +201,14 @@ impl Oracle {
             matches!(failure.cause, Cause::Raised { .. } | Cause::WorkerDied { .. } | Cause::NodesCrashed(_));
         grant(Exemption::RebuildKeepsFailing, has_run_badly && self.results[&origin].handed_out.is_some());
         Ok(())
+    }
+
+    /// Whether the task has returned again and again, and each of those workers has died, perhaps with its handles.
+    fn has_lost_its_lenders(&self, call: &Call) -> bool {
+        let runs = &call.attempts.borrow().runs;
+        let is_lost = |worker: OwnerId| self.history.is_dead(worker);
+        let has_run_to_the_end = |has_finished| has_finished || call.task.stream.is_some();
+        runs.iter().filter(|run| has_run_to_the_end(run.has_finished) && is_lost(run.worker)).count() > 3
     }
 
     /// A node that was there all along and fits the task, if the task's tries all went to the one on which it failed.
@@ -536,6 +550,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",
         Cause::Cancelled => "error: cancelled",
+        Cause::GivenUp => "error: given up",
         Cause::ActorDied(_) | Cause::ActorUnavailable { .. } => "error: of an actor",
     }
 }

@@ -121,7 +121,10 @@ impl Oracle {
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
     pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
+        let cannot_count = |link| run_of(link).met_passing_failure || may_have_lost(link);
+        self.may_be_void(call, worker)
+            || latest_on(call, worker).is_some_and(cannot_count)
+            || self.may_have_lost_ancestor(call, env)
     }
 
     /// A follower's attempt does not count if its leader's does not.
@@ -147,6 +150,7 @@ impl Oracle {
                 );
             let may_be_discarded = run.has_finished && may_be_lost && !self.has_counted(ancestor, number);
             is_stopped
+                || run.met_passing_failure
                 || run.is_confined
                     && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))
                 || may_be_discarded

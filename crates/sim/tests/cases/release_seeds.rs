@@ -83,16 +83,12 @@ fn a_value_that_was_fetched_again_leaves_memory_while_verdicts_are_held_up() {
     passes(&Plan::with_accounts(81000694));
 }
 
-/// Open: core-82.
 #[test]
-#[should_panic(expected = "is no ancestor's")]
 fn a_task_whose_worker_always_dies_after_handing_over_is_told_the_cause() {
     passes(&Plan::with_twins(81000910));
 }
 
-/// Open: core-83.
 #[test]
-#[should_panic(expected = "OneAttemptAtATime")]
 fn the_children_of_an_attempt_that_lost_to_its_backup_do_not_run_beside_the_winners() {
     passes(&Plan::with_generators(82000412));
 }

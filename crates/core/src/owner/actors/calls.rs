@@ -149,7 +149,7 @@ fn send(
     state.tasks.cover(call, &mut state.results, services);
     state.attempts_outstanding += 1;
     let run = state.tasks.run(call);
-    assert!(std::mem::take(&mut run.has_leave), "call {call:?} may not run again");
+    assert!(run.leave.take().is_some(), "call {call:?} may not run again");
     (run.phase, run.was_sent) = (Phase::Called(id), true);
     let origin = if state.actors.is_of_actor { &state.actors.caller.origin } else { &run.origin };
     let (is_repeat, origin) = (run.failures > 0, origin.clone());

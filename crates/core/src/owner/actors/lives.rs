@@ -374,7 +374,7 @@ fn cause_of_death(state: &OwnerState, actor: ActorId) -> ActorStatus {
         _ if failure.result != result => ActorEnd::NoArguments,
         Cause::ActorDied(why) => why.clone(),
         Cause::Unschedulable => ActorEnd::Unschedulable,
-        Cause::Cancelled => ActorEnd::CreatorStopped,
+        Cause::Cancelled | Cause::GivenUp => ActorEnd::CreatorStopped,
         Cause::StoreFull(_) => ActorEnd::NoArguments,
         _ => ActorEnd::NoWorker,
     };

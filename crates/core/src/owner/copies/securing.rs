@@ -18,12 +18,14 @@ use crate::owner::twins::grafting::{self, Container};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Taker, Unavailable};
-use crate::{AttemptId, Cause, CopyId, Extent, Message, Output, OwnerId, ResultId, Seq, TaskSeq};
+use crate::{AttemptId, Cause, CopyId, Extent, Message, NodeId, Output, OwnerId, ResultId, Seq, TaskSeq};
 
 /// Why an attempt's outputs could not be secured.
 pub(in crate::owner) enum Insecure {
     Unavailable(Unavailable),
     Freed(ResultId),
+    /// The worker that was handing over the handles inside them has gone from this node.
+    LenderLost(NodeId),
 }
 
 /// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
@@ -159,7 +161,7 @@ pub(in crate::owner) fn on_secured(
     let may_run_again = starting::restart(state, seq, Reason::OutputsLost);
     match why {
         // It is a call, whose actor has kept a handle through a verdict on its node.
-        Insecure::Freed(_) if !may_run_again => {
+        Insecure::Freed(_) | Insecure::LenderLost(_) if !may_run_again => {
             let failure =
                 failing::failure(state, seq, runner, Cause::ActorUnavailable { may_have_run: true });
             failing::fail(state, seq, failure, services)
@@ -178,6 +180,7 @@ pub(in crate::owner) fn on_secured(
             failing::fail(state, seq, failure, services);
         }
         Insecure::Freed(handle) => failing::on_too_late(state, seq, handle, services),
+        Insecure::LenderLost(node) => failing::on_lender_lost(state, seq, node, services),
     }
 }
 

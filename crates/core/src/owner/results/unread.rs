@@ -11,7 +11,7 @@ use std::sync::Arc;
 use crate::context::Context;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
-use crate::{Cause, Failure, JobId, Message, ResultId, Seq, TaskSeq, Warning};
+use crate::{Failure, JobId, Message, ResultId, Seq, TaskSeq, Warning};
 
 /// One owner's. It is empty unless a held result has failed.
 #[derive(Clone, Debug, Default)]
@@ -80,7 +80,7 @@ pub(in crate::owner) fn on_failed(
     let OwnerState { results, tasks, unread, .. } = state;
     let run = tasks.run(seq);
     // A rebuild runs only because somebody is reading.
-    if run.is_rebuild || failure.cause == Cause::Cancelled {
+    if run.is_rebuild || failure.cause.is_withdrawal() {
         return;
     }
     let first = Tracked { failure: failure.clone(), carriers: 0, is_acknowledged: run.is_acknowledged };
@@ -100,7 +100,7 @@ pub(in crate::owner) fn on_inherited(
     failure: &Failure,
     cx: &mut Context,
 ) {
-    if failure.cause == Cause::Cancelled {
+    if failure.cause.is_withdrawal() {
         return;
     }
     let (owner, inputs) = (state.results.owner, state.tasks.task(seq).inputs().to_vec());

@@ -5,6 +5,7 @@
 //!
 //! Invariant: when an ordinary attempt is sent, no earlier one's outcome can count any more.
 
+use super::failing;
 use super::rule::{self, Admission, Reason};
 use crate::owner::copies::securing;
 use crate::owner::state::OwnerState;
@@ -12,7 +13,7 @@ use crate::owner::tasks::{Phase, Run, Task, followers, repeats, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::timing::{FAR_SLOWER, LEASE};
-use crate::{AttemptId, TaskId, TaskSeq};
+use crate::{AttemptId, ChildOrder, Message, Stop, TaskId, TaskSeq};
 
 /// A confined attempt is replaced by an ordinary one only if its task takes this many times as long as it has had.
 const REPLACED_IF_LONGER_BY: u32 = 10;
@@ -125,7 +126,7 @@ pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, serv
         let far_too_long = placement.policy.far_too_long(&state.tasks.task(task.seq).template);
         let due = cx.now + LEASE.max(FAR_SLOWER * far_too_long);
         for &(node, attempt) in &state.tasks.run(task.seq).attempts {
-            placement.let_end_by(due, node, (task, attempt), cx.now);
+            placement.let_end_by(due, node, (task, attempt), cx);
         }
     }
     if state.tasks.run(task.seq).confined.is_empty() {
@@ -136,9 +137,9 @@ pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, serv
     let Run { attempts, confined, .. } = state.tasks.run(task.seq);
     for &(node, attempt) in attempts.iter() {
         if confined.contains(&attempt) {
-            placement.let_end_by(due, node, (task, attempt), cx.now);
+            placement.let_end_by(due, node, (task, attempt), cx);
         } else {
-            placement.on_beaten((task, attempt));
+            placement.on_beaten(node, (task, attempt), cx);
         }
     }
     for attempt in confined.drain(..).filter(|&it| it != winner.id) {
@@ -158,13 +159,49 @@ pub(in crate::owner) fn await_revocations(
     must_wait
 }
 
-/// If the run has failed, a confined attempt that is still out is killed. An ordinary one may finish, since it may be in the
-/// middle of a file that the winner has found and skipped. The winner's children and a rebuild stay confined meanwhile.
-pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, placement, .. }: &mut Services) {
+/// The attempt that submitted the task cannot count. The task may finish, unless it waits to be freed from its confinement.
+pub(in crate::owner) fn on_parent_lost(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(task @ Task { run: Some(run), .. }) = state.tasks.get(seq) else { return };
+    if services.leases.has_confined_parent(state.results.owner.task(seq)) && !rule::may_be_confined(task) {
+        return failing::give_up(state, seq, services);
+    }
+    for &(node, attempt) in run.attempts.iter().filter(|_| !run.is_rebuild) {
+        services.cx.send(node, Message::ToChildren { attempt, order: ChildOrder::Lose });
+    }
+}
+
+/// An attempt has been ended for something that it may not do. If that is because its parent has lost, so would the next be.
+pub(in crate::owner) fn give_up_if_parent_lost(
+    state: &mut OwnerState,
+    task: TaskId,
+    services: &mut Services,
+) {
+    let is_first_run =
+        state.tasks.get(task.seq).and_then(|it| it.run.as_ref()).is_some_and(|run| !run.is_rebuild);
+    if is_first_run && services.leases.has_lost_parent(task) {
+        failing::give_up(state, task.seq, services);
+    }
+}
+
+/// If the run has failed, a confined attempt that is still out is killed, unless a cancel is to interrupt it. An ordinary one
+/// may finish, since it may be in the middle of a file that the winner has found and skipped. The winner's children and a
+/// rebuild stay confined meanwhile.
+pub(in crate::owner) fn on_run_ended(
+    task: TaskId,
+    run: &Run,
+    how: Stop,
+    Services { cx, placement, .. }: &mut Services,
+) {
     placement.on_run_ended(task);
     for &(node, attempt) in &run.attempts {
         placement.supersede(node, attempt, task, cx);
-        if run.confined.contains(&attempt) || placement.is_confined((task, attempt)) {
+        let has_confined_children = placement.is_confined((task, attempt));
+        if matches!(how, Stop::Cancel(_)) {
+            // Its descendants may be waiting to be freed, and now never will be.
+            if has_confined_children {
+                placement.let_end_by(cx.now + LEASE, node, (task, attempt), cx);
+            }
+        } else if has_confined_children || run.confined.contains(&attempt) {
             placement.give_up((task, attempt), cx);
         }
     }

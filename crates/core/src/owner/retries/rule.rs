@@ -55,13 +55,22 @@ pub(in crate::owner) enum Reason {
     Late,
 }
 
+/// What the next attempt may do. It is used up when that attempt is sent, so it never reaches a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::owner) enum Leave {
+    /// It waits for the earlier attempts, unless those are out of reach.
+    Alone,
+    /// It runs confined beside an attempt that is slow, or is on a shunned node.
+    Race,
+}
+
 /// Returns whether the task may start again for this reason, and if so gives it leave for one attempt.
 pub(in crate::owner) fn ask(task: &mut Task, reason: Reason) -> bool {
     let is_allowed = allows(task, reason);
     let run = task.run.as_mut().expect("it has a run");
     if is_allowed && reason != Reason::Requeued {
-        run.has_leave = true;
-        run.is_to_race |= matches!(reason, Reason::Late | Reason::NodeShunned);
+        let is_to_race = matches!(reason, Reason::Late | Reason::NodeShunned);
+        run.leave = Some(if is_to_race { Leave::Race } else { Leave::Alone });
     }
     is_allowed
 }
@@ -115,7 +124,7 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
         let is_confined = task.has_finished_confined && may_be_confined(task);
         return if is_confined { Admission::Confined } else { Admission::Ordinary };
     }
-    let is_to_race = task.run.as_ref().is_some_and(|run| run.has_leave && run.is_to_race);
+    let is_to_race = task.run.as_ref().is_some_and(|run| run.leave == Some(Leave::Race));
     if may_be_confined(task) && (is_to_race || placement.are_rivals_silent(id, cx)) {
         Admission::Confined
     } else {

@@ -153,6 +153,10 @@ pub(in crate::owner) fn on_grafted(
             attempts::grant_credit(state, task, services);
         }
         Err(Insecure::Freed(handle)) => on_listed(state, task, which, Some(handle), services),
+        Err(Insecure::LenderLost(node)) => {
+            attempts::stop(state, task, services);
+            failing::on_lender_lost(state, task, node, services);
+        }
         Err(Insecure::Unavailable(_)) => {
             unready.lent.iter_mut().for_each(|lent| lent.is_under_way = false);
             state.results.drop_inner(task.item(index), services);

@@ -317,7 +317,7 @@ pub(in crate::owner) fn split(state: &mut OwnerState, first: Seq, services: &mut
         let id = AttemptId(attempt.0 + index as u64);
         state.tasks.cover(seq, &mut state.results, services);
         let run = state.tasks.run(seq);
-        (run.phase, run.was_sent, run.has_leave, run.sent_at) = (Phase::Placed(runner, id), true, false, at);
+        (run.phase, run.was_sent, run.leave, run.sent_at) = (Phase::Placed(runner, id), true, None, at);
         run.attempts.push((runner, id));
         let attempt = (id, state.results.owner.task(seq), template.function);
         services.placement.enter(runner, None, attempt, &template, &mut services.cx);

@@ -31,6 +31,7 @@ use super::results::Results;
 use super::results::entry::Entry;
 use super::retries::Setbacks;
 use super::seq_map::SeqMap;
+use crate::owner::retries::rule::Leave;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::services::Services;
 use crate::timing::SLACK;
@@ -162,10 +163,8 @@ pub(super) struct Run {
     pub backup: Option<AttemptId>,
     /// Whether any attempt has been sent to a node, even one that has ended since.
     pub was_sent: bool,
-    /// Whether [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
-    pub has_leave: bool,
-    /// Whether its next attempts are to race one that is slow, or is on a shunned node.
-    pub is_to_race: bool,
+    /// Set while [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
+    pub leave: Option<Leave>,
     /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
     pub is_woken_by_answer: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -402,8 +401,7 @@ impl Run {
             held_back_in: None,
             is_acknowledged: false,
             was_sent: false,
-            has_leave: true,
-            is_to_race: false,
+            leave: Some(Leave::Alone),
             is_woken_by_answer: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),

@@ -275,7 +275,7 @@ impl Thread {
             Cause::Raised { .. } | Cause::ActorDied(_) | Cause::ActorUnavailable { .. }
         );
         client.is_disrupted |= failure.is_provisional || !is_raised;
-        client.has_met_fault |= !failure.is_provisional && !is_raised && failure.cause != Cause::Cancelled;
+        client.has_met_fault |= !failure.is_provisional && !is_raised && !failure.cause.is_withdrawal();
         self.abort(Abort::Raised);
     }
 

@@ -241,9 +241,9 @@ impl Tasks {
 
         let run = task.run.as_mut().map(|run| {
             run.phase = Phase::Waiting { input: 0 };
-            let &mut Run { inherited, urgency, was_sent, sent_at, has_leave, .. } = &mut **run;
+            let &mut Run { inherited, urgency, was_sent, sent_at, leave, .. } = &mut **run;
             let (chain_length, new) = (step.chain_length, Run::new(RunKind::First, false));
-            Box::new(Run { inherited, urgency, was_sent, sent_at, has_leave, chain_length, ..new })
+            Box::new(Run { inherited, urgency, was_sent, sent_at, leave, chain_length, ..new })
         });
         let is_pending = run.is_some();
         let mut first = Task {
