@@ -1,6 +1,9 @@
 """A first-in, first-out queue that drivers, tasks and actors can share.
 
 Its items are an actor's state. They go with that actor, and calls then raise `ActorDiedError`.
+
+**An item leaves only once its reader has it.** The actor keeps what it has handed out until the reader
+confirms that, and puts it back in front if the reader's wait has failed or been interrupted instead.
 """
 
 import asyncio
@@ -9,8 +12,8 @@ import os
 import pickle
 import queue
 import time
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 from tenure._actors import kill
@@ -20,13 +23,21 @@ from tenure._inspection import reach
 from tenure._native import ObjectRef, unpickle
 from tenure._script_globals import arguments
 from tenure._values import private_memory
-from tenure.exceptions import ActorDiedError, ActorUnavailableError, TenureError
+from tenure.exceptions import (
+    ActorDiedError,
+    ActorUnavailableError,
+    ObjectStoreFullError,
+    StateError,
+    TenureError,
+)
 
 T = TypeVar("T")
 
 _OFFER_LASTS_S = 1
 """If the reader that was told of an item has not come for it by then, another is told."""
 _READ_AGAIN_S = 0.1
+_MOST_REFUSALS = 3
+"""An item whose loading raises `StateError` is kept for so many readers, since a fresh worker may load it."""
 
 
 class Empty(queue.Empty):
@@ -58,32 +69,35 @@ class Queue(Generic[T]):
         return 0 < self.maxsize <= len(self)
 
     def put(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
-            _check_added(_answer(call))
+        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as (call, _):
+            was_added = _answer(call)
+        _check_added(was_added)
 
     async def put_async(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
-            _check_added(await _answer_async(call))
+        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as (call, _):
+            was_added = await _answer_async(call)
+        _check_added(was_added)
 
     def put_nowait(self, item: T) -> None:
         self.put(item, block=False)
 
     def put_nowait_batch(self, items: Iterable[T]) -> None:
         """Adds all of them or none."""
-        with self._call(self.actor.add, [*map(_packed, items)], 0) as call:
-            _check_added(_answer(call))
+        with self._call(self.actor.add, [*map(_packed, items)], 0) as (call, _):
+            was_added = _answer(call)
+        _check_added(was_added)
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
         for patience in _times_left(_patience(block, timeout)):
-            with self._call(self.actor.take, 1, patience) as call:
-                if items := self._taken(_answer(call)):
+            with self._call(self.actor.take, 1, patience) as (call, ticket):
+                if items := self._open(_answer(call), ticket):
                     break
         return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> T:
         for patience in _times_left(_patience(block, timeout)):
-            with self._call(self.actor.take, 1, patience) as call:
-                if items := self._taken(await _answer_async(call)):
+            with self._call(self.actor.take, 1, patience) as (call, ticket):
+                if items := self._open(await _answer_async(call), ticket):
                     break
         return items[0]
 
@@ -94,8 +108,8 @@ class Queue(Generic[T]):
         """Takes that many or none."""
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, and is {num_items}.")
-        with self._call(self.actor.take, num_items, 0) as call:
-            return self._taken(_answer(call))
+        with self._call(self.actor.take, num_items, 0) as (call, ticket):
+            return self._open(_answer(call), ticket)
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor. Without `force`, this process's earlier calls first have that long to reach it."""
@@ -104,31 +118,46 @@ class Queue(Generic[T]):
         kill(self.actor)
 
     @contextlib.contextmanager
-    def _call(self, method: Any, argument: object, patience: float | None) -> Iterator[ObjectRef[Any]]:
-        """If the wait for this call is interrupted, it stops waiting, and gives back what it has taken."""
+    def _call(
+        self, method: Any, argument: object, patience: float | None
+    ) -> Iterator[tuple[ObjectRef[Any], bytes]]:
+        """If the block fails or is interrupted, the call stops waiting, and gives back what it has taken."""
         ticket = os.urandom(16)
         call = method.remote(argument, patience, ticket)
         try:
-            yield call
-        except (Empty, Full, ActorDiedError, GeneratorExit):
+            yield call, ticket
+        except (Empty, ActorDiedError, GeneratorExit):
             raise
         except BaseException:
-            with contextlib.suppress(TenureError):  # The session may have ended.
-                self.actor.withdraw.remote(ticket)
-                # The first call precedes this reader's later ones, but a long silence fails it.
-                self.actor.give_back.remote(call, ticket)
-                self.actor.give_back_unless_done.remote([call], ticket)
+            self._tell(self.actor.withdraw, ticket)
             raise
 
-    @staticmethod
-    def _taken(items: list[Any] | None) -> list[T]:
-        if items is None:
+    def _open(self, answer: list[Any] | None, ticket: bytes) -> list[T]:
+        """An item that cannot be loaded leaves with its error, and the others of its batch stay."""
+        if answer is None:
             raise Empty
-        return [it.open() if type(it) is _Packed else it for it in items]
+        items = list[T]()
+        try:
+            for item in answer:
+                items.append(item.open() if type(item) is _Packed else item)
+        except Exception as error:
+            if not isinstance(error, MemoryError | ObjectStoreFullError):  # Those are the reader's troubles.
+                self._tell(self.actor.reject, ticket, len(items), isinstance(error, StateError))
+            raise
+        if items:
+            self._tell(self.actor.confirm, ticket)
+        return items
+
+    @staticmethod
+    def _tell(method: Any, *args: object) -> None:
+        with contextlib.suppress(TenureError):  # The session may have ended.
+            method.remote(*args)
 
 
 class _Packed:
     """An item's pickle. The actor does not load it, so the item's code meets only its reader's variables."""
+
+    refusal_count = 0
 
     def __init__(self, data: Any, buffers: list[Any], handles: list[ObjectRef[Any]]) -> None:
         self._data, self._buffers, self._handles = data, buffers, handles
@@ -190,81 +219,94 @@ def _check_added(was_added: bool) -> None:
         raise Full
 
 
+_Waiting = OrderedDict[bytes, tuple[asyncio.Future[bool], list[Any]]]
+"""Oldest first, the calls that wait, by ticket. Each has what wakes it, and the items that it brings."""
+
+
 class _Items:
     """The actor. Items travel in lists, so one that is a handle stays a handle."""
 
     def __init__(self, maxsize: int) -> None:
-        self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()
-        self._wanted: set[bytes] = set()
-        """The tickets of the calls that are waiting, and have not been withdrawn."""
-        self._given_back: set[bytes] = set()
-        self._offers = deque[asyncio.Task[None]]()
+        self._maxsize, self._items = maxsize, deque[Any]()
+        self._readers, self._writers = _Waiting(), _Waiting()
+        self._handed_out: dict[bytes, list[Any]] = {}
+        """By ticket, the items that their readers have yet to confirm."""
+        self._offers = deque[asyncio.TimerHandle]()
         """One for each reader that has been told of an item, and has yet to come for it."""
 
     async def size(self) -> int:
         return len(self._items)
 
-    async def add(self, items: list[object], patience: float | None, ticket: bytes) -> bool:
-        def fits() -> bool:
-            return not 0 < self._maxsize < len(self._items) + len(items)
+    async def add(self, items: list[Any], patience: float | None, ticket: bytes) -> bool:
+        if not self._has_room_for(items):
+            return await _wait(self._writers, ticket, items, patience)
+        self._items += items
+        self._wake()
+        return True
 
-        async with self._changed:
-            if has_room := await self._until(fits, patience, ticket):
-                self._items += items
-                self._changed.notify_all()
-            return has_room
-
-    async def take(self, count: int, patience: float | None, ticket: bytes) -> list[object] | None:
+    async def take(self, count: int, patience: float | None, ticket: bytes) -> list[Any] | None:
         """A call that has waited takes nothing, since its reader may have died. The reader asks again."""
-        async with self._changed:
-            if len(self._items) >= count:
-                if self._offers:
-                    self._offers.popleft().cancel()
-                self._changed.notify_all()
-                return [self._items.popleft() for _ in range(count)]
-            if patience == 0:
-                return None
-            if await self._until(lambda: len(self._items) >= count + len(self._offers), patience, ticket):
-                self._offers.append(asyncio.create_task(self._end_offer()))
-            return [] if len(self._items) >= count else None
+        if len(self._items) < count:
+            is_woken = await _wait(self._readers, ticket, [], patience)
+            return [] if is_woken or (patience and len(self._items) >= count) else None
+        if items := [self._items.popleft() for _ in range(count)]:
+            self._handed_out[ticket] = items
+        for _ in range(min(count, len(self._offers))):
+            self._offers.popleft().cancel()
+        self._wake()
+        return items
+
+    async def confirm(self, ticket: bytes) -> None:
+        self._handed_out.pop(ticket, None)
+
+    async def reject(self, ticket: bytes, index: int, is_refusal: bool) -> None:
+        """That item could not be loaded. `withdraw` follows for the others."""
+        item = self._handed_out[ticket][index]
+        item.refusal_count += 1
+        if not is_refusal or item.refusal_count >= _MOST_REFUSALS:
+            del self._handed_out[ticket][index]
 
     async def withdraw(self, ticket: bytes) -> None:
-        async with self._changed:
-            self._wanted.discard(ticket)
-            self._changed.notify_all()
+        for waiting in self._readers, self._writers:
+            if ticket in waiting:
+                _end_wait(waiting.pop(ticket)[0], False)
+        self._items.extendleft(reversed(self._handed_out.pop(ticket, [])))
+        self._wake()
 
-    async def give_back(self, answer: list[object] | bool | None, ticket: bytes) -> None:
-        self._given_back.add(ticket)
-        await self._restore(answer)
+    def _has_room_for(self, items: list[Any]) -> bool:
+        return not 0 < self._maxsize < len(self._items) + len(items)
 
-    async def give_back_unless_done(self, calls: list[ObjectRef[Any]], ticket: bytes) -> None:
-        if ticket in self._given_back:
-            return self._given_back.remove(ticket)
-        with contextlib.suppress(TenureError):  # The call has failed.
-            await self._restore(await calls[0])
+    def _wake(self) -> None:
+        """One writer for each free place, and one reader for each item that nobody has been told of."""
+        while self._writers and self._has_room_for(next(iter(self._writers.values()))[1]):
+            woken, items = self._writers.popitem(last=False)[1]
+            self._items += items if _end_wait(woken, True) else []
+        while self._readers and len(self._items) > len(self._offers):
+            if _end_wait(self._readers.popitem(last=False)[1][0], True):
+                self._offers.append(asyncio.get_running_loop().call_later(_OFFER_LASTS_S, self._end_offer))
 
-    async def _restore(self, answer: list[object] | bool | None) -> None:
-        if isinstance(answer, list):
-            self._items.extendleft(reversed(answer))
-            await self._notify()
+    def _end_offer(self) -> None:
+        self._offers.popleft().cancel()
+        self._wake()
 
-    async def _end_offer(self) -> None:
-        await asyncio.sleep(_OFFER_LASTS_S)
-        self._offers.popleft()
-        await self._notify()
 
-    async def _notify(self) -> None:
-        async with self._changed:
-            self._changed.notify_all()
+async def _wait(waiting: _Waiting, ticket: bytes, items: list[Any], patience: float | None) -> bool:
+    """Whether the call was woken in time, and not withdrawn."""
+    if patience == 0:
+        return False
+    woken: asyncio.Future[bool] = (loop := asyncio.get_running_loop()).create_future()
+    waiting[ticket] = woken, items
+    timer = None if patience is None else loop.call_later(patience, _end_wait, woken, False)
+    try:
+        return await woken
+    finally:
+        waiting.pop(ticket, None)
+        if timer is not None:
+            timer.cancel()
 
-    async def _until(self, is_met: Callable[[], bool], patience: float | None, ticket: bytes) -> bool:
-        """Whether the condition was met in time, for a call that is still wanted."""
-        self._wanted.add(ticket)
-        try:
-            async with asyncio.timeout(patience):
-                await self._changed.wait_for(lambda: ticket not in self._wanted or is_met())
-            return ticket in self._wanted
-        except TimeoutError:
-            return False
-        finally:
-            self._wanted.discard(ticket)
+
+def _end_wait(woken: asyncio.Future[bool], outcome: bool) -> bool:
+    """Returns false if the wait had ended already."""
+    if is_waiting := not woken.done():
+        woken.set_result(outcome)
+    return is_waiting
