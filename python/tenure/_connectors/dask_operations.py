@@ -21,6 +21,7 @@ from tenure._connectors import dask_targets
 
 _LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
 """The tasks of `dask.array.store` and of `to_hdf`."""
+_MOST_WRAPPERS = 8
 
 
 def refuse_appends(part: object) -> None:
@@ -78,10 +79,11 @@ def let_bags_group_by_keys() -> None:
 
 
 def _folder_written_by(part: Any) -> str | None:
-    if (name := type(part).__name__) == "OpenFile" and _is_local(getattr(part, "fs", None)):
-        return None if "r" in part.mode else str(os.path.dirname(part.path))
-    if name == "ToParquetFunctionWrapper" and _is_local(part.fs):
-        return os.path.abspath(str(part.path))
+    """As the task will name it. A relative one may lead to another folder there than here."""
+    if (name := type(part).__name__) == "OpenFile" and "r" not in part.mode:
+        return _folder_of(part.path) if _is_on_disk(getattr(part, "fs", None)) else None
+    if name == "ToParquetFunctionWrapper":
+        return str(part.path) if _is_on_disk(part.fs) else None
     if not isinstance(part, Task):
         return None
     is_npy = part.func is getattr(sys.modules.get("numpy"), "save", None)
@@ -89,17 +91,29 @@ def _folder_written_by(part: Any) -> str | None:
         return None
     arguments = _arguments_of(part)
     arguments += [it for each in arguments if isinstance(each, Task) for it in _arguments_of(each)]
-    paths = (os.path.abspath(it) for it in arguments if isinstance(it, str))
+    paths = (it for it in arguments if isinstance(it, str))
     if is_npy or part.func.__name__ == "_pd_to_hdf":
-        return next(map(os.path.dirname, paths), None)
+        return next(map(_folder_of, paths), None)
     is_orc = arguments and type(arguments[0]) is MethodType and arguments[0].__name__ == "write_partition"
-    return next(paths, None) if is_orc and any(map(_is_local, arguments)) else None
+    return next(paths, None) if is_orc and any(map(_is_on_disk, arguments)) else None
 
 
-def _is_local(file_system: Any) -> bool:
-    """fsspec and Arrow each have a class of this name."""
-    inner = file_system.fs if type(file_system).__name__ == "ArrowFSWrapper" else file_system
-    return type(inner).__name__ == "LocalFileSystem"
+def _folder_of(path: str) -> str:
+    return os.path.dirname(path) or os.curdir
+
+
+def _is_on_disk(target: Any) -> bool:
+    """For the file system that a task writes to. It raises if that lies in each process's own memory.
+
+    fsspec and Arrow each have a `LocalFileSystem`, and others wrap one as their `fs`.
+    """
+    names: list[str] = []
+    while type(target).__name__.endswith(("FileSystem", "FSWrapper")) and len(names) < _MOST_WRAPPERS:
+        names.append(type(target).__name__)
+        target = getattr(target, "__dict__", {}).get("fs")
+    if "MemoryFileSystem" in names:
+        raise ValueError(dask_targets.IN_MEMORY)
+    return names in (["LocalFileSystem"], ["ArrowFSWrapper", "LocalFileSystem"])
 
 
 class Reducer:
@@ -110,7 +124,7 @@ class Reducer:
 
     def __init__(self) -> None:
         self.folders: dict[str, str | None] = {}
-        """Those of the caller's that the node writes to, each with its identity."""
+        """Those that the node writes to, each with the identity that it has for the caller."""
 
     def __call__(self, part: object) -> Any:
         if (folder := _folder_written_by(part)) is not None and os.path.isdir(folder):

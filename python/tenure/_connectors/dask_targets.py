@@ -4,13 +4,14 @@ import contextlib
 import functools
 import io
 import os
+import sys
 import tempfile
 from collections.abc import Callable
 from numbers import Number
 from typing import Any
 
 from tenure._batches.copies import Copier
-from tenure._code import folders, questions, writes
+from tenure._code import cache, folders, questions, writes
 from tenure._code.unsent import places
 from tenure._inspection import reach
 from tenure._native import NativeFiles
@@ -18,13 +19,27 @@ from tenure._values import derived
 from tenure._values.checksums import checksum_of
 from tenure._values.shared_memory import writes_to_shared_memory
 
+IN_MEMORY = (
+    "This graph writes to memory://, which each process has for itself, so the caller would never see that. "
+    "Write to a shared folder or a bucket, or `persist()` and write with scheduler='threads'."
+)
+
 _written: list[set[str]] = []
 """For each running `store_chunk`, the paths that this process has changed meanwhile."""
 
 
-@functools.cache
 def check_shared(folder: str, callers_identity: str | None) -> None:
     """Dask makes a missing folder, so the files would silently land on this node's own disk."""
+    _check_real_path(os.path.realpath(folder), callers_identity)
+
+
+@functools.cache
+def _check_real_path(folder: str, callers_identity: str | None) -> None:
+    if folder.startswith(tuple(os.path.join(os.path.realpath(it), "") for it in cache.roots())):
+        raise FileNotFoundError(
+            f"This graph writes to {folder}, which is in a node's own copy of the job's files, so the caller "
+            "would never see that. Give it the absolute path of a shared folder."
+        )
     if not folders.is_same(folder, callers_identity) and not _shows_files_to_the_driver(folder):
         raise FileNotFoundError(
             f"This graph writes to {folder}, and {os.uname().nodename} does not share it with the caller. "
@@ -49,6 +64,7 @@ def store_chunk(x: Any, out: Any, index: Any, region: Any, *rest: Any, **options
 
     _watch_writes()
     before, cells, fresh = _private_contents(out), _cells_of(out), _as_it_is(out)
+    in_memory = _files_in_memory()
     _written.append(paths := set[str]())
     NativeFiles.note_writes(True)
     try:
@@ -56,6 +72,8 @@ def store_chunk(x: Any, out: Any, index: Any, region: Any, *rest: Any, **options
     finally:
         paths.update(it for it in NativeFiles.note_writes(False) if not it.startswith(("/proc/", "/sys/")))
         _written[:] = [it for it in _written if it is not paths]
+    if _files_in_memory() != in_memory:
+        raise ValueError(IN_MEMORY)
     files = [it for it in paths.copy() if os.path.isfile(it) and "/__pycache__/" not in it]
     if before is not None and _private_contents(out) not in (before, None):
         is_kept = bool(files) and cells is not None and _cells_of(out) == cells
@@ -70,6 +88,12 @@ def store_chunk(x: Any, out: Any, index: Any, region: Any, *rest: Any, **options
     for folder in set(map(os.path.dirname, files)):
         check_shared(folder, None)
     return stored
+
+
+def _files_in_memory() -> dict[str, object]:
+    """Those under memory://. Each equals only itself."""
+    kind = getattr(sys.modules.get("fsspec.implementations.memory"), "MemoryFileSystem", None)
+    return dict(getattr(kind, "store", {}))
 
 
 @functools.cache
