@@ -695,21 +695,7 @@ def test_control_plugs_19_only_tasks_or_only_graphs(answer, way, has_made_a_task
 
 
 OPEN_CASES = {
-    "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[3-shocks1]": "plugs-3",
-    "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[joblib-shocks2]": "plugs-3",
     "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[tasks-shocks0]": "plugs-3",
-    "test_plugs_4_imap_copies_a_list_of_dicts_at_once[clear]": "plugs-4",
-    "test_plugs_4_imap_copies_a_list_of_dicts_at_once[next scenario]": "plugs-4",
-    "test_plugs_5_a_change_to_a_module_ends_with_its_call_of_imap": "plugs-5",
-    "test_plugs_6_the_other_calls_of_a_map_run_after_an_error": "plugs-6",
-    "test_plugs_7_the_initializer_has_its_arguments_as_when_the_pool_was_made": "plugs-7",
-    "test_plugs_8_a_pools_callbacks_run_one_at_a_time": "plugs-8",
-    "test_plugs_9_a_pool_of_one_runs_its_calls_in_order": "plugs-9",
-    "test_plugs_10_a_graphs_output_reaches_its_caller_or_is_refused[memory://table-False]": "plugs-10",
-    "test_plugs_10_a_graphs_output_reaches_its_caller_or_is_refused[npy-True]": "plugs-10",
-    "test_plugs_11_a_write_to_shared_memory_arrives_or_raises": "plugs-11",
-    "test_plugs_12_each_call_has_its_own_copy_of_a_large_masked_array": "plugs-12",
-    "test_plugs_13_apply_raises_an_exception_that_has_no_length": "plugs-13",
     "test_plugs_14_an_async_generators_timeout_holds_after_a_yield": "plugs-14",
     "test_plugs_15_a_value_goes_through_its_serializer_once[array-put]": "plugs-15",
     "test_plugs_15_a_value_goes_through_its_serializer_once[array-result]": "plugs-15",

@@ -5,16 +5,13 @@ import re
 import sys
 from concurrent.futures import BrokenExecutor
 from concurrent.futures.process import BrokenProcessPool
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import tenure
-from support import PATIENCE_S, privileges
+from support import PATIENCE_S, cpython
 from support.trace import this_node
-
-CPYTHON_TESTS = Path("/usr/lib/python3.11/test/test_concurrent_futures.py")
 
 RUN_CPYTHON_TESTS = """
     import os, unittest, tenure
@@ -45,13 +42,7 @@ RUN_CPYTHON_TESTS = """
 
 
 def test_cpythons_own_tests_pass(cluster, script, tmp_path):
-    privileges.require(CPYTHON_TESTS.exists(), "Debian's libpython3.11-testsuite")
-    # Only that file is borrowed. It finds `test.support` in whichever interpreter this is.
-    (tmp_path / "test").mkdir()
-    (tmp_path / "test" / CPYTHON_TESTS.name).write_bytes(CPYTHON_TESTS.read_bytes())
-    (tmp_path / "test/__init__.py").write_text(
-        "import os\n__path__.append(os.path.join(os.path.dirname(os.__file__), 'test'))"
-    )
+    cpython.borrow("test_concurrent_futures.py", tmp_path)
     cluster.add_nodes(2, cpus=4)
     output = script(RUN_CPYTHON_TESTS, TENURE_ADDRESS=cluster.address).succeed(within_s=170)
     assert int(re.search(r"passed (\d+)", output)[1]) >= 27

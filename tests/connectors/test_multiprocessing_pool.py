@@ -152,20 +152,32 @@ with Pool(2) as pool:
     attempt(result.get, 0.05), attempt(result.successful)
 pool.join()
 """,
+    "a callback may submit, and wait for a later call": """
+def wait_and_submit(_):
+    gated(0)
+    pool.apply_async(abs, (-1,), callback=lambda it: print(it) or done.set())
+with Pool(1) as pool:
+    done = threading.Event()
+    pool.apply_async(abs, (1,), callback=wait_and_submit), pool.apply_async(GATE.touch)
+    done.wait()
+""",
+    "an exit handler may wait for the calls": """
+pool = Pool(2)
+import atexit
+atexit.register(lambda: (pool.close(), pool.join(), print(GATE.exists())))
+pool.apply_async(time.sleep, (1,), callback=lambda _: GATE.touch())
+""",
+    "a value that cannot be pickled": """
+def lock(_): return threading.Lock()
+with Pool(2) as pool:
+    attempt(pool.apply, lock, (1,)), attempt(pool.map, lock, range(9), 3), attempt(next, pool.imap(lock, [1]))
+""",
     "workers are replaced": """
 for processes in 1, 2:
     with Pool(processes, maxtasksperchild=1) as pool:
         print(len(set(pool.map(pid, range(4), 1))))
 """,
 }
-
-_OUTLASTS = "test_a_program_prints_the_same[an iterator's objects outlast a change of its function's global]"
-_OF_FUNCTIONS = (
-    "test_a_program_prints_the_same[a global that only an iterator's functions use is that of its start]"
-)
-_FILTERS = "test_a_program_prints_the_same[an iterator may filter its objects by a method that fills a cache]"
-OPEN_CASES = {_OUTLASTS: "ray-81", _FILTERS: "ray-81", _OF_FUNCTIONS: "ray-83"}
-EXPECTED_ERRORS = {_OUTLASTS: "BASE has changed since imap was called", _FILTERS: "SQUARES has changed"}
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
@@ -176,7 +188,7 @@ def test_a_program_prints_the_same(script, name):
 
 
 @pytest.mark.parametrize("change", ["BASE = 20", "RATES['usd'] = 3", "Trade.size = 4", "FEE = 5"])
-def test_imap_raises_if_a_variable_changes_that_only_its_unread_objects_use(script, change):
+def test_imap_has_the_earlier_value_of_a_variable_that_only_its_unread_objects_use(script, change):
     source = f"""
 import functools
 BASE, RATES, FEE, changed = 10, dict(usd=2), 1, threading.Event()
@@ -198,4 +210,55 @@ with Pool(2) as pool:
     changed.set()
     attempt(next, values)
 """
-    assert script(HEAD + source, POOL="tenure").succeed() == "19\nStateError\n"
+    assert script(HEAD + source, POOL="tenure").succeed() == "19\n19\n"
+
+
+@pytest.mark.parametrize(("change", "second"), [("RATES = [3]", "2"), ("RATES[0] = 3", "StateError")])
+def test_imap_raises_if_a_large_variable_changes_in_place_before_its_objects_need_it(script, change, second):
+    source = f"""
+RATES, changed = [2] * 100_000, threading.Event()
+def rate(): return RATES[0]
+with Pool(2) as pool:
+    values = pool.imap(lambda it: it(), (rate for _ in "a" if changed.wait()))
+    {change}
+    changed.set()
+    attempt(next, values)
+"""
+    assert script(HEAD + source, POOL="tenure").succeed() == f"{second}\n"
+
+
+def test_the_results_of_a_terminated_pool_raise_and_call_no_callback(script):
+    source = """
+with Pool(2) as pool:
+    results = [pool.map_async(gated, [0] * 9, 1, print, print), pool.apply_async(gated, (0,), {}, print, print)]
+    values = pool.imap(gated, itertools.repeat(0))
+for result in results:
+    attempt(result.get)
+attempt(next, values), attempt(next, values)
+pool.join()
+"""
+    assert script(HEAD + source, POOL="tenure").succeed().split() == [
+        *["CancelledError"] * 3,
+        "StopIteration",
+    ]
+
+
+def test_a_pool_goes_on_after_a_callback_has_raised(script):
+    source = """
+with Pool(2) as pool:
+    print(pool.apply_async(abs, (0,), callback=inverse).get(), pool.map_async(abs, [-1], 1, {}.pop).get())
+"""
+    program = script(HEAD + source, POOL="tenure")
+    assert program.succeed() == "0 [1]\n" and "ZeroDivisionError" in program.stderr
+
+
+def test_a_call_survives_its_workers_death(script):
+    source = """
+def once(x):
+    if x == 3 and not GATE.exists():
+        GATE.touch(), os._exit(1)
+    return x
+with Pool(2) as pool:
+    print(list(pool.imap(once, range(6), 2)))
+"""
+    assert script(HEAD + source, POOL="tenure").succeed() == f"{[*range(6)]}\n"

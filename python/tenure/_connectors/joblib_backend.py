@@ -46,12 +46,13 @@ class _SharedInBatchError(Exception):
 def _reduce_large_array(shared: _Shared, is_for_one_call: bool, obj: Any) -> Any:
     """A search gives one training set to every fit. It is stored once, and sent once to each node."""
     numpy = sys.modules.get("numpy")
-    if numpy is None or type(obj) not in (numpy.ndarray, numpy.memmap) or obj.nbytes < _SHARED_FROM_BYTES:
-        return None
-    if obj.dtype.hasobject:  # Its copy would have the stored objects themselves.
+    if numpy is None or not issubclass(type(obj), numpy.ndarray) or obj.nbytes < _SHARED_FROM_BYTES:
         return None
     if not is_for_one_call and not writes_to_shared_memory(obj):
         raise _SharedInBatchError
+    # A subclass has more than its cells, and a copy of an array of objects would have the stored ones.
+    if type(obj) not in (numpy.ndarray, numpy.memmap) or obj.dtype.hasobject:
+        return None
     if (key := id(obj)) not in shared:
         shared[key] = weakref.ref(obj, lambda _: shared.pop(key, None)), put(numpy.asarray(obj))
     return _view_of if writes_to_shared_memory(obj) else _copy_of, (shared[key][1],)
@@ -93,7 +94,7 @@ class _Batches(Executor):
 
     def submit_batch(self, batch: Any) -> Future[Any]:
         """If its task stops early, each later call is a task of its own."""
-        joined, calls = Future[Any](), list(batch.items)
+        joined, calls = CallFuture[Any](), list(batch.items)
 
         def submit(calls: list[Any]) -> Future[Any]:
             (own := copy.copy(batch)).items = Calls(calls)

@@ -21,7 +21,10 @@ class CallFuture(Future[T]):
 
     def result(self, timeout: float | None = None) -> T:
         try:
-            return super().result(timeout)
+            value = super().result(timeout)
+            if self._exception is not None:  # `Future` takes an exception that is false for no exception.
+                raise self._exception
+            return value
         finally:
             self.is_read = self.done()
             del self  # The error's traceback would keep it in a cycle.

@@ -1,124 +1,221 @@
-"""The cluster behind the interface of `multiprocessing.Pool`. An `Executor` makes the calls."""
+"""The cluster behind `multiprocessing.Pool`. An `Executor` takes the place of its processes and pipes.
 
+The standard library's own classes cut the chunks, gather the values and choose the callbacks. As there, one
+thread feeds the calls in their order, and another delivers all the results.
+"""
+
+import collections
 import functools
-import itertools
-import math
+import logging
+import sys
 import threading
+import weakref
+from _queue import SimpleQueue  # gevent replaces the one in `queue` with one that is not for threads.
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from concurrent.futures import Future
+from concurrent.futures import CancelledError
 from multiprocessing import TimeoutError
-from queue import Empty, SimpleQueue
-from typing import Any, Generic, Self, TypeVar
+from multiprocessing import pool as _standard
+from multiprocessing.pool import AsyncResult, IMapIterator
+from typing import Any, NamedTuple
 
-from tenure._api import session
+from tenure._api import futures, session
+from tenure._connectors import chunks
 from tenure._connectors.executor import Executor
-from tenure._connectors.executor_map import Chunks
+from tenure._connectors.pool import Calls
+from tenure._inspection.reach import ATOMS
+from tenure._values import shared_memory
 
 __all__ = ["AsyncResult", "IMapIterator", "Pool", "TimeoutError"]
 
-T = TypeVar("T")
 Callback = Callable[[Any], object] | None
 
-_CHUNKS_PER_WORKER = 4
-"""As in the standard pool."""
+_internals: Any = _standard
+_FEEDER = "tenure-pool-feeder"
+_LARGEST_COPIED_ARRAY_BYTES = 64 << 20
+_COLLECTIONS = (
+    collections.deque,
+    dict,
+    frozenset,
+    list,
+    set,
+    tuple,
+    *map(type, ({}.keys(), {}.values(), {}.items())),
+)
 
 
-class AsyncResult(Generic[T]):
-    """What `apply_async`, `map_async` and `starmap_async` return. It is ready once its callback has run."""
+class _Function(NamedTuple):
+    """What the standard methods are given in a function's place."""
 
-    def __init__(self, future: Future[T], callback: Callback, error_callback: Callback) -> None:
-        self._future, self._is_ready = future, threading.Event()
-        future.add_done_callback(functools.partial(self._finish, callback, error_callback))
+    function: Callable[..., Any]
+    name: str
+    site: int
+    """The line of the program that has submitted it."""
 
-    def ready(self) -> bool:
-        return self._is_ready.is_set()
 
-    def successful(self) -> bool:
-        if not self.ready():
-            raise ValueError("This call has not finished.")
-        return not self._future.cancelled() and self._future.exception() is None
+class _Job(NamedTuple):
+    """One call of a pool's method."""
 
-    def wait(self, timeout: float | None = None) -> None:
-        self._is_ready.wait(timeout)
+    result: Any
+    chunks: Iterator[chunks.Packed | Exception]
+    function: _Function | None
 
-    def get(self, timeout: float | None = None) -> T:
-        self.wait(timeout)
-        if not self.ready():
-            raise TimeoutError
-        return self._future.result()
 
-    def _finish(self, callback: Callback, error_callback: Callback, future: Future[T]) -> None:
+class _Workers(Executor):
+    """It gives each outcome to the standard pool's result object."""
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self._pool.pack_initializer()
+        self.results: dict[int, Any] = {}
+        """Those that are not ready, by job. They add and remove themselves."""
+        self._jobs = collections.deque[_Job]()
+        """Those that have chunks left to feed. The first is being fed."""
+        self._feeder = futures.OnDemandThread(_FEEDER)
+        self._deliveries: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
+        self._deliverer = threading.Thread(
+            target=_deliver, args=(self._deliveries,), name="tenure-pool-results", daemon=True
+        )
+        self._deliverer.start()
+        self._end_deliveries = weakref.finalize(self, self._deliveries.put, None)
+        self._end_deliveries.atexit = False
+        self._settled = threading.Condition()
+
+    def label(self, function: Callable[..., Any]) -> Any:
+        name = self._name_of(function)
+        return _Function(function, name, self._client.site(name) if self._client.is_open else 0)
+
+    def put(self, tasks_and_length: tuple[Iterable[Any], None]) -> None:
+        """The standard `apply_async` and `map_async` call this. All their calls are copied at once."""
+        packed, result, labelled = collections.deque[Any](), None, None
         try:
-            if not future.cancelled():
-                error = future.exception()
-                if (function := callback if error is None else error_callback) is not None:
-                    function(future.result() if error is None else error)
+            for number, _, mapper, args, kwargs in tasks_and_length[0]:
+                result = self.results.get(number)
+                if mapper is _internals._helper_reraises_exception:
+                    packed.append(args[0])
+                else:
+                    labelled, calls = _calls_of(mapper, args, kwargs)
+                    packed.append(chunks.pack(self, labelled.function, calls, self.is_idle(len(packed))))
+        except BaseException:  # After Ctrl-C nobody has the result, and `join` must not wait for it.
+            self.results.pop(getattr(result, "_job", -1), None)
+            raise
+        if result is not None:
+            self.add(_Job(result, _draining(packed), labelled), is_at_hand=True)
+
+    def is_idle(self, waiting_count: int = 0) -> bool:
+        return not self._jobs and waiting_count < self._max_workers
+
+    def add(self, job: _Job, *, is_at_hand: bool) -> None:
+        """With several workers, an iterator that waits or never ends holds up no other job."""
+        if not is_at_hand and self._max_workers > 1:
+            threading.Thread(target=self._feed_in_turn, args=(job,), name=_FEEDER, daemon=True).start()
+        elif not self._jobs and not isinstance(job.result, IMapIterator):
+            self._feed(job)
+        else:
+            self._jobs.append(job)
+            self._feeder.start(self._feed_next, self._jobs.__len__)
+
+    def join(self) -> None:
+        with self._settled:
+            self._settled.wait_for(lambda: not self.results)
+        self._end_deliveries()
+        self._deliverer.join()
+        self.shutdown()
+
+    def terminate(self) -> None:
+        """The results that are not ready then raise, and call no callback."""
+        self.terminate_workers()
+        if self._end_deliveries.alive:
+            self._deliveries.put(self._fail_the_rest)
+            self._end_deliveries()
+        if not self._is_in_callback():
+            self._deliverer.join()
+
+    def _feed_next(self) -> None:
+        try:
+            self._feed(self._jobs[0])
         finally:
-            self._is_ready.set()
+            self._jobs.popleft()
 
+    def _feed_in_turn(self, job: _Job) -> None:
+        self._feeder.wait()
+        self._feed(job)
 
-class IMapIterator(Iterator[T]):
-    """What `imap` and `imap_unordered` return. It raises a call's error, and can then go on."""
-
-    def __init__(self) -> None:
-        self._chunks: SimpleQueue[Future[list[T]] | None] = SimpleQueue()
-        """Those that have finished, in the order in which they are to be read. `None` is the end."""
-        self._values: list[T] = []
-
-    def next(self, timeout: float | None = None) -> T:
-        if not self._values:
+    def _feed(self, job: _Job) -> None:
+        """An `imap` reads only a few chunks ahead of the workers, since its items may be endless."""
+        is_imap = isinstance(job.result, IMapIterator)
+        room, count = threading.Semaphore(2 * self._max_workers if is_imap else sys.maxsize), 0
+        for count, packed in enumerate(job.chunks, 1):
+            room.acquire()
+            if self._is_terminated:
+                return
+            settle = functools.partial(self._settle, job.result, count - 1, room)
+            if isinstance(packed, Exception):
+                settle(packed)
+                continue
+            assert job.function is not None
+            (chunk := chunks.Chunk(self, packed, job.function.name, job.function.site)).add_done_callback(
+                settle
+            )
             try:
-                chunk = self._chunks.get(timeout=timeout)
-            except Empty:
-                raise TimeoutError from None
-            if chunk is None:
-                self._chunks.put(None)
-                raise StopIteration
-            self._values = chunk.result()[::-1]
-        return self._values.pop()
+                chunk.enqueue()
+            except Exception as error:  # The pool is broken, say.
+                settle(error)
+        if is_imap:
+            self._deliveries.put(functools.partial(self._set, job.result, job.result._set_length, count))
 
-    __next__ = next
+    def _settle(self, result: Any, index: int, room: threading.Semaphore, outcome: Any) -> None:
+        room.release()
+        if self._is_terminated or (isinstance(outcome, chunks.Chunk) and outcome.cancelled()):
+            return
+        if (error := outcome if isinstance(outcome, Exception) else outcome.exception()) is not None:
+            entry = False, error
+        else:
+            entry = True, outcome.result() if _takes_lists(result) else outcome.result()[0]
+        self._deliveries.put(functools.partial(self._set, result, result._set, index, entry))
+
+    # The rest runs on the thread that delivers.
+
+    def _set(self, result: Any, method: Callable[..., None], *args: object) -> None:
+        if result._job in self.results and not self._is_terminated:
+            method(*args)
+            self._note_if_settled()
+
+    def _note_if_settled(self) -> None:
+        if not self.results:
+            with self._settled:
+                self._settled.notify_all()
+
+    def _fail_the_rest(self) -> None:
+        for result in [*self.results.values()]:
+            failure = False, CancelledError("The pool was terminated before this call had finished.")
+            if isinstance(result, IMapIterator):
+                unfinished: Any = result
+                unfinished._unsorted.clear()
+                unfinished._length = unfinished._index + 1
+                unfinished._set(unfinished._index, failure)
+            else:
+                result._callback = result._error_callback = None
+                _internals.ApplyResult._set(result, 0, failure)
+        self._note_if_settled()
+
+    # What an executor does differently.
+
+    def _is_in_callback(self) -> bool:
+        return threading.current_thread() is self._deliverer or super()._is_in_callback()
+
+    def _wait_for_calls_so_far(self) -> None:
+        """The standard pool lasts through the program's exit handlers, and is then terminated."""
+
+    _finish_before_exit_handlers = _wait_for_calls_so_far
+
+    def _finish_at_exit(self) -> None:
+        self.terminate_workers()
+
+    def _note_lost(self, future: object, reason: BaseException) -> None:
+        """The exit of a program that has not waited for its calls is no error."""
 
 
-class _Feeder:
-    """Reads the items of an `imap` while the earlier ones run, so they may be endless or slow to come."""
-
-    def __init__(self, results: IMapIterator[Any], is_ordered: bool, window: int) -> None:
-        self._put, self._is_ordered = results._chunks.put, is_ordered
-        self._room = threading.Semaphore(window)
-        self._unfinished: dict[Future[Any], None] = {}
-        """Oldest first. If the order counts, it also has those that wait for an older one."""
-        self._changed = threading.Condition()
-
-    def feed(self, calls: Iterator[Future[Any]]) -> None:
-        try:
-            for call in calls:
-                self._add(call)
-        except Exception as error:
-            failed: Future[Any] = Future()
-            failed.set_exception(error)
-            self._add(failed)
-        with self._changed:
-            self._changed.wait_for(lambda: not self._unfinished)
-        self._put(None)
-
-    def _add(self, future: Future[Any]) -> None:
-        self._room.acquire()
-        with self._changed:
-            self._unfinished[future] = None
-        future.add_done_callback(self._pass_on)
-
-    def _pass_on(self, future: Future[Any]) -> None:
-        self._room.release()
-        with self._changed:
-            done = list(itertools.takewhile(Future.done, self._unfinished)) if self._is_ordered else [future]
-            for each in done:
-                del self._unfinished[each]
-                self._put(each)
-            self._changed.notify()
-
-
-class Pool:
+class Pool(_standard.Pool):
     """Runs calls as tasks, in workers of its own. As in the standard pool, arguments and results are copies.
 
     Args:
@@ -129,6 +226,10 @@ class Pool:
         ray_address: The cluster to join, unless this process has a session already.
         ray_remote_args: The options of `tenure.remote`, for every call.
     """
+
+    _state = _internals.INIT
+    _check_running: Callable[[], None]
+    _map_async: Callable[..., Any]
 
     def __init__(
         self,
@@ -142,129 +243,182 @@ class Pool:
     ) -> None:
         if processes is not None and processes < 1:
             raise ValueError("A pool needs at least one process.")
+        if maxtasksperchild is not None and not (isinstance(maxtasksperchild, int) and maxtasksperchild > 0):
+            raise ValueError("maxtasksperchild must be a positive int or None.")
         if ray_address is not None:
             session.init(ray_address, ignore_reinit_error=True)
         options = dict(ray_remote_args or {})
         if maxtasksperchild is not None:
             options["max_calls"] = maxtasksperchild
-        self._executor = Executor(processes, initializer, initargs or (), **options)
-        self._threads: list[threading.Thread] = []
-        self._is_open = True
+        self._workers = _Workers(processes, initializer, initargs or (), **options)
+        self._taskqueue, self._cache, self._state = self._workers, self._workers.results, _internals.RUN
+
+    @property
+    def _processes(self) -> int:
+        return self._workers._max_workers
+
+    @property
+    def _pool(self) -> range:
+        """The standard methods ask only for its length."""
+        return range(self._processes)
 
     def apply(
-        self, func: Callable[..., T], args: Iterable[Any] | None = None, kwds: Mapping[str, Any] | None = None
-    ) -> T:
-        return self.apply_async(func, args, kwds).get()
+        self, func: Callable[..., Any], args: Any = None, kwds: Any = None, *, kwargs: Any = None
+    ) -> Any:
+        return self.apply_async(func, args, kwds, kwargs=kwargs).get()
 
     def apply_async(
         self,
-        func: Callable[..., T],
-        args: Iterable[Any] | None = None,
-        kwds: Mapping[str, Any] | None = None,
+        func: Callable[..., Any],
+        args: Any = None,
+        kwds: Any = None,
         callback: Callback = None,
         error_callback: Callback = None,
-    ) -> AsyncResult[T]:
-        self._check_open()
-        future = self._executor.submit(func, *() if args is None else args, **kwds or {})
-        return AsyncResult(future, callback, error_callback)
+        *,
+        kwargs: Any = None,
+    ) -> AsyncResult[Any]:
+        """`kwargs` is Ray's name for `kwds`."""
+        if kwds is not None and kwargs is not None:
+            raise TypeError("Give kwds or kwargs, but not both.")
+        args, kwds = () if args is None else tuple(args), dict(kwds or kwargs or {})
+        callbacks = _logging_errors(callback), _logging_errors(error_callback)
+        return super().apply_async(self._workers.label(func), args, kwds, *callbacks)
 
-    def map(self, func: Callable[[Any], T], iterable: Iterable[Any], chunksize: int | None = None) -> list[T]:
-        return list(self._map(func, iterable, chunksize))
+    # Through the standard ones, an error would name a line of that library as the place of the call.
+
+    def map(self, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: int | None = None) -> Any:
+        return self.map_async(func, iterable, chunksize).get()
+
+    def starmap(self, func: Callable[..., Any], iterable: Iterable[Any], chunksize: int | None = None) -> Any:
+        return self.starmap_async(func, iterable, chunksize).get()
 
     def map_async(
         self,
-        func: Callable[[Any], T],
+        func: Callable[[Any], Any],
         iterable: Iterable[Any],
         chunksize: int | None = None,
         callback: Callback = None,
         error_callback: Callback = None,
-    ) -> AsyncResult[list[T]]:
-        values, future = self._map(func, iterable, chunksize), Future[list[T]]()
-        result = AsyncResult(future, callback, error_callback)
-        self._in_background(_collect, values, future)
-        return result
-
-    def starmap(
-        self, func: Callable[..., T], iterable: Iterable[Iterable[Any]], chunksize: int | None = None
-    ) -> list[T]:
-        return self.map(functools.partial(_spread, func), iterable, chunksize)
+    ) -> Any:
+        return self._map(func, iterable, _internals.mapstar, chunksize, callback, error_callback)
 
     def starmap_async(
         self,
-        func: Callable[..., T],
-        iterable: Iterable[Iterable[Any]],
+        func: Callable[..., Any],
+        iterable: Iterable[Any],
         chunksize: int | None = None,
         callback: Callback = None,
         error_callback: Callback = None,
-    ) -> AsyncResult[list[T]]:
-        return self.map_async(functools.partial(_spread, func), iterable, chunksize, callback, error_callback)
+    ) -> Any:
+        return self._map(func, iterable, _internals.starmapstar, chunksize, callback, error_callback)
 
-    def imap(self, func: Callable[[Any], T], iterable: Iterable[Any], chunksize: int = 1) -> IMapIterator[T]:
-        return self._imap(func, iterable, chunksize, is_ordered=True)
+    def imap(self, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: Any = 1) -> Any:
+        return self._imap(IMapIterator, func, iterable, chunksize)
 
-    def imap_unordered(
-        self, func: Callable[[Any], T], iterable: Iterable[Any], chunksize: int = 1
-    ) -> IMapIterator[T]:
-        return self._imap(func, iterable, chunksize, is_ordered=False)
+    def imap_unordered(self, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: Any = 1) -> Any:
+        return self._imap(_internals.IMapUnorderedIterator, func, iterable, chunksize)
 
     def close(self) -> None:
         """Takes no more calls. Those that it has go on."""
-        self._is_open = False
+        if self._state == _internals.RUN:
+            self._state = _internals.CLOSE
 
     def terminate(self) -> None:
         """Stops the calls that have not finished. Their results raise."""
-        self._is_open = False
-        self._executor.terminate_workers()
+        self._state = _internals.TERMINATE
+        self._workers.terminate()
 
     def join(self) -> None:
         """Waits for the calls and the workers to end, after `close` or `terminate`."""
-        if self._is_open:
+        if self._state == _internals.RUN:
             raise ValueError("This pool is still running. Call close() or terminate() first.")
-        for thread in self._threads:
-            thread.join()
-        self._executor.shutdown()
+        if self._workers._is_in_callback():
+            raise RuntimeError("A callback cannot wait for its own pool.")
+        self._workers.join()
 
-    def __enter__(self) -> Self:
-        self._check_open()
-        return self
+    def _map(
+        self, func: Any, iterable: Any, mapper: object, chunksize: int | None, *callbacks: Callback
+    ) -> Any:
+        _check_chunksize(1 if chunksize is None else chunksize)
+        labelled = self._workers.label(func)
+        return self._map_async(labelled, iterable, mapper, chunksize, *map(_logging_errors, callbacks))
 
-    def __exit__(self, *_: object) -> None:
-        self.terminate()
-
-    def _check_open(self) -> None:
-        if not self._is_open:
-            raise ValueError("This pool is not running.")
-
-    def _map(self, func: Callable[[Any], T], iterable: Iterable[Any], chunksize: int | None) -> Iterator[T]:
-        self._check_open()
-        items = list(iterable)
-        if chunksize is None:
-            chunksize = math.ceil(len(items) / (_CHUNKS_PER_WORKER * self._executor._max_workers)) or 1
-        return self._executor.map(func, items, chunksize=chunksize)
-
-    def _imap(
-        self, func: Callable[[Any], T], iterable: Iterable[Any], chunksize: int, is_ordered: bool
-    ) -> IMapIterator[T]:
-        self._check_open()
-        if chunksize < 1:
-            raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
-        results, calls = IMapIterator[T](), Chunks(self._executor, func).submit_each(iterable, chunksize)
-        feeder = _Feeder(results, is_ordered, window=2 * self._executor._max_workers)
-        self._in_background(feeder.feed, calls)
-        return results
-
-    def _in_background(self, function: Callable[..., None], *args: object) -> None:
-        thread = threading.Thread(target=function, args=args, name="tenure-pool", daemon=True)
-        thread.start()
-        self._threads = [*filter(threading.Thread.is_alive, self._threads), thread]
+    def _imap(self, kind: Any, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: int) -> Any:
+        """A collection is copied at once. Any other iterable is read while the earlier calls run."""
+        self._check_running()
+        _check_chunksize(chunksize)
+        workers, plain = self._workers, _plain_copy(iterable)
+        is_at_hand = plain is not None or isinstance(iterable, _COLLECTIONS)
+        stream = chunks.Stream(workers, func, may_wait_for_objects=not is_at_hand)
+        if plain is None and is_at_hand:
+            packed = _draining(collections.deque(_pack_each(stream, iterable, chunksize, is_next=False)))
+        else:
+            packed = _pack_each(stream, iterable if plain is None else plain, chunksize, is_next=True)
+        result = kind(self)
+        result.takes_lists = chunksize > 1
+        workers.add(_Job(result, packed, workers.label(func)), is_at_hand=is_at_hand)
+        return (it for chunk in result for it in chunk) if chunksize > 1 else result
 
 
-def _collect(values: Iterator[T], future: Future[list[T]]) -> None:
+def _check_chunksize(chunksize: int) -> None:
+    """With less, the standard `map` calls nothing and returns a list of `None`."""
+    if chunksize < 1:
+        raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
+
+
+def _plain_copy(items: Any) -> Iterable[Any] | None:
+    """If they are numbers or text, which are cheaper to copy now and to pickle later."""
+    if type(items) is getattr(sys.modules.get("numpy"), "ndarray", None):
+        is_plain = not items.dtype.hasobject and not shared_memory.needs_guard(items)
+        return items.copy() if is_plain and items.nbytes <= _LARGEST_COPIED_ARRAY_BYTES else None
+    if type(items) in (bytes, range, str):
+        return items  # type: ignore[no-any-return]
+    return [*items] if type(items) in _COLLECTIONS and all(type(it) in ATOMS for it in items) else None
+
+
+def _pack_each(stream: chunks.Stream, items: Iterable[Any], size: int, *, is_next: bool) -> Iterator[Any]:
+    """An error of the iterable takes the place of the chunk that it has cut short."""
     try:
-        future.set_result(list(values))
-    except BaseException as error:
-        future.set_exception(error)
+        for _, chunk in _internals.Pool._get_tasks(None, items, size):
+            yield stream.pack(chunk, is_next)
+    except Exception as error:
+        yield error
 
 
-def _spread(func: Callable[..., T], args: Iterable[Any]) -> T:
-    return func(*args)
+def _calls_of(mapper: Any, args: Any, kwargs: Any) -> tuple[_Function, Calls]:
+    """The function and the calls of one of the standard pool's tasks."""
+    if type(mapper) is _Function:
+        return mapper, Calls([(mapper.function, args, kwargs)])
+    [(labelled, items)] = args
+    if mapper is _internals.mapstar:
+        return labelled, Calls((labelled.function, (it,), {}) for it in items)
+    return labelled, Calls((chunks.spread, (labelled.function, it), {}) for it in items)
+
+
+def _deliver(deliveries: "SimpleQueue[Callable[[], object] | None]") -> None:
+    """It does not refer to the pool between deliveries, so a pool that nobody has any more can end."""
+    while (deliver := deliveries.get()) is not None:
+        deliver()
+        del deliver
+
+
+def _takes_lists(result: Any) -> bool:
+    return isinstance(result, _internals.MapResult) or getattr(result, "takes_lists", False)
+
+
+def _draining(items: collections.deque[Any]) -> Iterator[Any]:
+    while items:
+        yield items.popleft()
+
+
+def _logging_errors(callback: Callback) -> Callback:
+    """A callback's error would end the standard pool's thread, so that no result came any more."""
+
+    def call(value: object) -> None:
+        assert callback is not None
+        try:
+            callback(value)
+        except BaseException:
+            logging.getLogger("concurrent.futures").exception("exception calling a pool's callback")
+
+    return None if callback is None else call

@@ -1,0 +1,112 @@
+"""The script's variables as they were when `imap` was called, for the calls whose items come later.
+
+Nothing says which variables those items' code will use. So every variable that the script's functions and
+classes mention is pickled at once, and is sent only if a call needs it. A large one is only watched, since
+it is often just the source of the items, and a call that needs it raises if it has changed in place.
+"""
+
+import contextlib
+import sys
+import traceback
+from collections.abc import Container, Iterable, Iterator
+from types import CodeType
+from typing import Any
+
+from tenure._connectors.script.caller import Piece, Script, is_local
+from tenure._connectors.script.variables import DEFINITIONS, is_by_value, variables_of
+from tenure._inspection import reach
+from tenure._inspection.digests import libraries
+from tenure._interpreter.bytecode import names_in
+from tenure._interpreter.main_module import script_globals
+from tenure._native import is_smaller_than
+from tenure._values.watch import Watch
+from tenure.exceptions import StateError
+
+Key = tuple[int, str]
+"""The `id` of a variable's holder, and its name."""
+
+_MOST_OBJECTS, _MOST_BYTES = 20_000, 1 << 20
+
+
+class EarlierVariables:
+    def __init__(self, script: Script, of_function: Container[Key], last: "EarlierVariables | None") -> None:
+        """It follows the packing of the function. `last` has watches that may serve again."""
+        self._script, self._pieces = script, script.sent_among(of_function)
+        self._large: dict[Key, tuple[object, Watch]] = {}
+        self._changed = set[Key]()
+        for holder, name, value in _mentioned_variables():
+            if (key := (id(holder), name)) in self._pieces or is_local(holder, name):
+                continue
+            if script.has_piece_for(key, value) or _is_small(value):
+                with contextlib.suppress(Exception):  # A script has much that no call could carry.
+                    script.recipe_for(holder)
+                    self._pieces[key] = script.piece_for(holder, name, value)
+                continue
+            known, watch = (last._large if last else {}).get(key, (None, None))
+            if watch is None or known is not value or watch.has_changed():
+                (watch := Watch()).begin(value)
+            self._large[key] = value, watch
+
+    def piece_for(self, holder: object, name: str, value: object) -> tuple[Piece, int]:
+        """As `Script.piece_for`. It raises `StateError` for a large variable that has changed in place."""
+        if (key := (id(holder), name)) not in self._pieces:
+            if key not in self._large:
+                return self._script.piece_for(holder, name, value)
+            value, watch = self._large[key]
+            if watch.has_changed():
+                raise StateError._about(
+                    f"{name} has changed since imap was called, and its items' code uses it. It was too "
+                    "large to copy in advance. Pass the items as a list, or use map_async.",
+                    name,
+                )
+            self._pieces[key] = self._script.piece_for(holder, name, value)
+        piece, assignments = self._pieces[key]
+        if piece.is_stale and key not in self._changed:
+            if _has_any_change(piece):
+                self._changed.add(key)
+            else:  # It has turned out to share objects with a module or with another variable.
+                self._pieces[key] = self._script.new_piece(piece.value, name), assignments
+        return self._pieces[key]
+
+
+def _has_any_change(piece: Piece) -> bool:
+    return not piece.is_constant and (piece.has_changed() or any(map(_has_any_change, piece.needs.values())))
+
+
+def _is_small(value: object) -> bool:
+    if reach.is_code(type(value)):
+        return True
+    if not is_smaller_than(value, _MOST_OBJECTS):
+        return False
+    parts = value, *reach.objects_in([value]).values()
+    sizes = (
+        len(it) if isinstance(it, str | bytes | bytearray) else libraries.size_in_bytes(it) for it in parts
+    )
+    return sum(sizes) <= _MOST_BYTES
+
+
+def _mentioned_variables() -> Iterator[tuple[Any, str, object]]:
+    """The attributes of the script's classes, and the globals that any of its inner code names."""
+    namespace = script_globals()
+    present = namespace.copy()
+    definitions = [it for it in present.values() if issubclass(type(it), DEFINITIONS) and is_by_value(it)]
+    members = [it for cls in definitions if isinstance(cls, type) for it in variables_of(cls)]
+    running = (it.f_code for it, _ in traceback.walk_stack(sys._getframe()) if it.f_globals is namespace)
+    codes = [it for code in running for it in code.co_consts if type(it) is CodeType]
+    codes += _codes_in([*definitions, *(value for *_, value in members)])
+    names = set[str]().union(*map(names_in, codes))
+    yield from ((namespace, name, value) for name, value in present.items() if name in names)
+    yield from members
+
+
+def _codes_in(values: Iterable[object]) -> list[CodeType]:
+    """It looks inside properties and decorators."""
+    parts = reach.walk([it for it in values if hasattr(type(it), "__get__")], _wrapped_by)
+    return [it.__code__ for it in reach.functions_among(parts)]
+
+
+def _wrapped_by(objects: reach.Objects) -> list[object]:
+    """Not the rest of a closure, which from Python 3.14 on may have a whole class's members."""
+    cells = [cell for it in reach.functions_among(objects) for cell in it.__closure__ or ()]
+    cached = [it.__wrapped__ for it in objects.values() if type(it) is reach.Cached]
+    return cached + [it for it in reach.parts_of(*cells) if reach.is_code(type(it))]
