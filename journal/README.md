@@ -238,7 +238,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | Page | Decision or finding |
 |---|---|
 | [simulator](simulator.md) | What it checks, what it excuses, the bugs that it found, and those planted for it. |
-| [the-simulator-goes-on](the-simulator-goes-on.md) | A run goes on after a late check, plans are mixed, and five excuses are counted. |
+| [the-simulator-goes-on](the-simulator-goes-on.md) | A run goes on after a late check, plans are mixed, and seven excuses are counted. |
 | [exemptions](exemptions.md) | Check reclaiming, waiting and kills while jobs run, and name and count every exception. |
 | [seeds-and-exemptions](seeds-and-exemptions.md) | What nine failing seeds showed, and how four of the oracle's exemptions were tightened. |
 | [outliers](outliers.md) | The rare timings in which a job was slow or a task waited, and what each showed. |

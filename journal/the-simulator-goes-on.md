@@ -20,6 +20,7 @@ Each is now a counted exemption with a row in [the list](../docs/design/exemptio
 | `awaits_relisting` | `HolderAwaitsRelisting` | It is the same. 50 of 2,000 plain seeds need it. |
 | `when_final_for` | `ReaderHasState` | It is the same. |
 | `is_actor_to_end` | `ActorEnded` | It is the same. |
+| Promise 5 was not checked for twins, or for what needs an actor that may have ended. | `OriginalStandsIn` and `ItsActorEnded` | They are the same. |
 
 ## Mistakes of the oracle
 

@@ -459,12 +459,15 @@ impl Oracle {
 
     /// Promise 5, at the end: a task has run unless it was cancelled, its owner died or an input failed.
     pub fn check_all_ran(&self, env: &Env) -> Checked {
-        let submitted = self.calls.iter().filter(|call| !call.id.first_output().seq.is_twin());
-        for call in submitted.filter(|call| call.runs.get() == 0 && !self.may_await_dead_actor(call)) {
-            let exemption = self
-                .lineage(call.id.first_output())
-                .into_iter()
-                .find_map(|result| self.why_never_ran(call, result, env));
+        for call in self.calls.iter().filter(|call| call.runs.get() == 0) {
+            let exemption = Exemption::first_of([
+                (Exemption::OriginalStandsIn, call.id.first_output().seq.is_twin()),
+                (Exemption::ItsActorEnded, self.may_await_dead_actor(call)),
+            ])
+            .or_else(|| {
+                let mut lineage = self.lineage(call.id.first_output()).into_iter();
+                lineage.find_map(|result| self.why_never_ran(call, result, env))
+            });
             ensure!(
                 env.exemptions.grant(exemption, call.id),
                 RunsWithOneValue,

@@ -72,6 +72,8 @@ exemptions! {
     SubmitterDied,
     InputsOwnerLost,
     InputFailed,
+    ItsActorEnded,
+    OriginalStandsIn,
     Unverified,
 
     // A live worker or node is ended. Promise 2's exemptions can cost a worker too.
