@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of scarce memory, slow links and priorities found it. One job prints a flood, and another job on that node loses lines of its log.
+A tester of scarce memory, slow links and priorities found it. One job printed a flood, and another job on that node lost up to 29 of its log's 400 lines.
 
 ## Cause
 
-All jobs share the one queue of `LogKeeper::append`, and the bytes that it drops are charged to whichever job appends next.
+All jobs shared the one queue of `LogKeeper::append`, and the bytes that it dropped were charged to whichever job appended next.
 
 ## Fix
 
-None has been built yet.
+Each job has its own 4 MiB of that queue, and its own count of dropped bytes.
 
 ## Tests
 
-`has_every_line_beside_another_jobs_flood`.
+`test_a_jobs_log_has_every_line_beside_another_jobs_flood`.
+
+## Cost
+
+The queue can hold 4 MiB for each job that is flooding it.

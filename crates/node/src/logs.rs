@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, mem, thread};
 
+use rustc_hash::FxHashMap;
 use tenure_core::{FromLedger, JobId, LogQuery, Logged, Logs, Moment, Newest, Printed, Report, Window};
 use tenure_link::Inquirer;
 use tenure_store::{Trusted, checksum, reserve_standard_streams};
@@ -28,20 +29,27 @@ const UNSAVED_JOBS: usize = 64;
 const UNSAVED_FILES: usize = 8;
 /// Of this many that have made way, it is still known how much they lost.
 const DROPPED_JOBS: usize = 1 << 16;
+/// For each job, so that a flood takes no other job's room.
 const QUEUE_BYTES: u64 = 4 << 20;
 /// Of one print that is longer than this, only the start is kept.
 const PRINT_BYTES: usize = 256 << 10;
 
 pub struct LogKeeper {
     orders: Sender<Order>,
-    queued_bytes: Arc<AtomicU64>,
+    queues: FxHashMap<JobId, JobQueue>,
+}
+
+/// One job's part of the queue to the thread.
+#[derive(Default)]
+struct JobQueue {
+    bytes: Arc<AtomicU64>,
     /// Dropped for a full queue, and not yet owned up to.
     dropped_bytes: u64,
 }
 
 enum Order {
-    /// With the bytes that were dropped before it.
-    Append(Logged, u64),
+    /// With the bytes that were dropped before it, and the count of its job's queue.
+    Append(Logged, u64, Arc<AtomicU64>),
     Answer(LogQuery, Window, u64, Inquirer),
     KeepUntilSaved(bool),
     Saved(JobId, Moment),
@@ -49,25 +57,29 @@ enum Order {
 
 impl LogKeeper {
     pub fn start(folder: Trusted) -> io::Result<Self> {
-        let ((orders, taken), queued_bytes) = (mpsc::channel(), Arc::<AtomicU64>::default());
-        let (shelf, queued) = (Shelf::new(folder), queued_bytes.clone());
-        thread::Builder::new().name("tenure-logs".into()).spawn(move || shelf.serve(taken, &queued))?;
-        Ok(Self { orders, queued_bytes, dropped_bytes: 0 })
+        let ((orders, taken), shelf) = (mpsc::channel(), Shelf::new(folder));
+        thread::Builder::new().name("tenure-logs".into()).spawn(move || shelf.serve(taken))?;
+        Ok(Self { orders, queues: FxHashMap::default() })
     }
 
     pub fn append(&mut self, at: Moment, job: JobId, mut printed: Printed) {
-        let has_room = self.queued_bytes.load(Ordering::Relaxed) < QUEUE_BYTES;
+        if !self.queues.contains_key(&job) {
+            self.queues.retain(|_, it| it.dropped_bytes > 0 || it.bytes.load(Ordering::Relaxed) > 0);
+        }
+        let queue = self.queues.entry(job).or_default();
+        let has_room = queue.bytes.load(Ordering::Relaxed) < QUEUE_BYTES;
         let mut kept = printed.text.len().min(if has_room { PRINT_BYTES } else { 0 });
         while !printed.text.is_char_boundary(kept) {
             kept -= 1;
         }
-        self.dropped_bytes += (printed.text.len() - kept) as u64;
+        queue.dropped_bytes += (printed.text.len() - kept) as u64;
         if has_room {
             printed.text.truncate(kept);
             printed.text.shrink_to_fit();
             let logged = Logged { at, job, printed };
-            self.queued_bytes.fetch_add(weight(&logged), Ordering::Relaxed);
-            let _ = self.orders.send(Order::Append(logged, mem::take(&mut self.dropped_bytes)));
+            queue.bytes.fetch_add(weight(&logged), Ordering::Relaxed);
+            let dropped_bytes = mem::take(&mut queue.dropped_bytes);
+            let _ = self.orders.send(Order::Append(logged, dropped_bytes, queue.bytes.clone()));
         }
     }
 
@@ -81,7 +93,9 @@ impl LogKeeper {
 
     /// The answer has all that was appended before.
     pub fn answer(&self, query: LogQuery, window: Window, inquirer: Inquirer) {
-        let _ = self.orders.send(Order::Answer(query, window, self.dropped_bytes, inquirer));
+        let wanted = self.queues.iter().filter(|&(&job, _)| query.job.is_none_or(|it| it == job));
+        let dropped_bytes = wanted.map(|(_, queue)| queue.dropped_bytes).sum();
+        let _ = self.orders.send(Order::Answer(query, window, dropped_bytes, inquirer));
     }
 }
 
@@ -128,10 +142,10 @@ impl Shelf {
         }
     }
 
-    fn serve(mut self, orders: Receiver<Order>, queued_bytes: &AtomicU64) {
+    fn serve(mut self, orders: Receiver<Order>) {
         for order in orders {
             match order {
-                Order::Append(logged, dropped_bytes) => {
+                Order::Append(logged, dropped_bytes, queued_bytes) => {
                     queued_bytes.fetch_sub(weight(&logged), Ordering::Relaxed);
                     self.append(&logged, dropped_bytes);
                 }
