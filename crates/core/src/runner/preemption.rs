@@ -19,7 +19,7 @@ use super::worker::{State, Worker};
 use super::{Runner, caps, eviction};
 use crate::context::Context;
 use crate::signal::SlotId;
-use crate::{Effect, Precedence, ProcessId, Time};
+use crate::{Effect, ExitWork, Precedence, ProcessId, Time};
 
 /// A worker goes on yielding for this long after it was last starved, so that a stream of bursts costs no system calls.
 const RESTORE_AFTER: Duration = Duration::from_secs(1);
@@ -176,10 +176,13 @@ impl Runner {
                 }
                 None => is_yielding && (is_permanent || now - worker.starvation.counted_to < RESTORE_AFTER),
             };
-            // A worker that outranks a starved one must not share with it. And a killed one needs the CPU to free its memory.
+            // A worker that outranks a starved one must not share with it. A killed one needs the CPU to free its memory.
+            // One that is exiting has a fixed time to save its work, which the promise to reclaim memory keeps short.
             let outranks = |slot: &Slot| starved.last().is_some_and(|(_, it)| *it < slot.class.precedence);
             let needs_cpu = matches!(worker.state, State::BeingKilled(_))
-                || slot_of(worker, &self.slots).is_some_and(outranks);
+                || worker.state == State::Retiring
+                || worker.exit_work == ExitWork::UnderWay
+                || slot_of(worker, &self.slots).is_some_and(|slot| slot.is_retiring || outranks(slot));
             let should_yield = should_yield && (is_permanent || !needs_cpu);
             if should_yield != is_yielding {
                 worker.starvation.is_yielding = should_yield;
