@@ -77,19 +77,21 @@ impl<T: Serialize> Outbox<T> {
     }
 
     /// Writes everything. After an error, such as `WouldBlock`, the next call carries on from there.
-    pub fn flush(&mut self, mut sink: impl Write) -> io::Result<()> {
+    pub fn flush(&mut self, sink: impl Write) -> io::Result<()> {
+        let outcome = self.write_all(sink);
+        self.free_written();
+        outcome
+    }
+
+    fn write_all(&mut self, mut sink: impl Write) -> io::Result<()> {
         while !self.is_empty() {
             match sink.write(&self.bytes[self.written..]) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(count) => self.written += count,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => {
-                    self.free_written();
-                    return Err(error);
-                }
+                Err(error) => return Err(error),
             }
         }
-        self.free_written();
         Ok(())
     }
 
