@@ -597,20 +597,9 @@ def test_control_a_queue_is_not_much_slower_with_twenty_readers(cluster):
 
 
 OPEN_CASES = {
-    "test_an_actor_outlasts_the_end_of_another_job_with_many_actors": "squeeze-4",
-    "test_a_preempted_actor_finishes_its_clean_up": "squeeze-5",
     "test_a_preempted_task_waits_for_its_thread": "squeeze-10",
-    "test_a_high_prioritys_actor_outlasts_a_low_prioritys_greedy_tasks": "squeeze-7",
-    "test_an_actor_outlasts_another_jobs_task_that_submits_many_calls": "squeeze-8",
-    "test_a_task_gets_the_memory_that_it_has_declared_beside_idle_workers": "squeeze-9",
-    "test_a_jobs_log_has_every_line_beside_another_jobs_flood": "squeeze-11",
 }
 
 EXPECTED_ERRORS = {
-    "test_an_actor_outlasts_the_end_of_another_job_with_many_actors": "ActorDiedError",
-    "test_a_preempted_actor_finishes_its_clean_up": "clean-up to save its rows",
     "test_a_preempted_task_waits_for_its_thread": "has not ended",
-    "test_a_high_prioritys_actor_outlasts_a_low_prioritys_greedy_tasks": "ActorDiedError",
-    "test_an_actor_outlasts_another_jobs_task_that_submits_many_calls": "ActorDiedError",
-    "test_a_task_gets_the_memory_that_it_has_declared_beside_idle_workers": "OutOfMemoryError",
 }

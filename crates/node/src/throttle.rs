@@ -1,6 +1,6 @@
-//! Back-pressure on a driver that submits faster than the cluster runs, which bounds the memory of its unfinished tasks.
+//! Back-pressure on a process that submits faster than the cluster runs, which bounds the memory of its unfinished tasks.
 //!
-//! Those tasks may all be waiting for something that the driver would do next. So if none ends for a while, the limit is raised.
+//! Those tasks may all be waiting for something that the process would do next. So if none ends for a while, the limit is raised.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ impl Throttle {
         Self { doublings: 0, limit: None, last_pending: 0, last_progress: now }
     }
 
-    /// Call it on every turn, with the number of unfinished tasks. Returns whether the driver should wait.
+    /// Call it on every turn, with the number of unfinished tasks. Returns whether the process should wait.
     pub fn review(&mut self, pending: usize, count_cpus: impl FnOnce() -> usize, now: Instant) -> bool {
         let has_progressed = pending < std::mem::replace(&mut self.last_pending, pending);
         if pending < LEAST_LIMIT / 2 {
@@ -38,6 +38,11 @@ impl Throttle {
             self.last_progress = now;
         }
         is_full && !is_stuck
+    }
+
+    /// For a caller that does not review on every turn. The time since it last did shows nothing about progress.
+    pub fn restart_patience(&mut self, now: Instant) {
+        self.last_progress = now;
     }
 
     fn limit(&mut self, count_cpus: impl FnOnce() -> usize, now: Instant) -> usize {

@@ -145,6 +145,8 @@ pub enum Request {
     Provenance(RequestId, ResultId),
     /// Answered by `Cpus`.
     CountCpus(RequestId),
+    /// Answered at once by `Backlog`.
+    MeasureBacklog(RequestId),
     /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
     Hint(RequestId, Hint),
     /// Answered at once by a `Waited`, which has one index if a task that the worker's attempt has submitted has yet to finish.
@@ -349,6 +351,12 @@ pub enum Reply {
     Provenance(RequestId, Option<Box<crate::Provenance>>),
     /// How many the nodes that take tasks have.
     Cpus(RequestId, u64),
+    /// A worker's unfinished calls, which its node holds in memory.
+    Backlog {
+        request: RequestId,
+        calls: u64,
+        argument_bytes: u64,
+    },
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
     Stream(RequestId, crate::StreamReply),
     Actor(crate::ActorReply),

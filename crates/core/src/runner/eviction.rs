@@ -11,15 +11,11 @@ use super::slot::Slot;
 use super::worker::{State, Worker};
 use super::{Runner, caps, preemption};
 use crate::context::Context;
-use crate::signal::{KillReason, Signal};
+use crate::signal::KillReason;
 use crate::{Precedence, ProcessId, Resources};
 
 /// An attempt waits this long for a lower priority to end by itself.
 pub(super) const EVICT_AFTER: Duration = Duration::from_secs(2);
-
-/// When memory is low, a victim must have at least one part in this many of what the largest worker has. Killing smaller
-/// ones first would leave the kernel time to pick its own.
-const WORTH_EVICTING: u64 = 8;
 
 pub(super) fn is_under_way(pool: &Pool) -> bool {
     pool.iter().any(|worker| worker.state == State::BeingKilled(KillReason::Evicted))
@@ -67,27 +63,8 @@ impl Runner {
         victims
     }
 
-    /// The machine's memory is low. Returns whether a task of lower priority than some other is killed for that.
-    pub fn evict_for_memory(
-        &self,
-        usage: &[(ProcessId, u64)],
-        owns_nothing: impl Fn(ProcessId) -> bool,
-        cx: &mut Context,
-    ) -> bool {
-        if self.pool.iter().any(|worker| matches!(worker.state, State::BeingKilled(_))) {
-            return false;
-        }
-        let running = self.pool.iter().filter_map(|worker| preemption::slot_of(worker, &self.slots));
-        let candidates =
-            self.evictable(running.map(|it| it.class.precedence).max().unwrap_or_default(), owns_nothing);
-        let least = usage.iter().map(|(_, bytes)| bytes / WORTH_EVICTING).max().unwrap_or(0);
-        let is_large = |process: &ProcessId| usage.iter().any(|(it, bytes)| it == process && *bytes >= least);
-        let victim = candidates.into_iter().map(|(worker, _)| worker.id).find(is_large);
-        victim.inspect(|&process| cx.signal(Signal::Kill(process, KillReason::Evicted))).is_some()
-    }
-
     /// The tasks below this priority that may be killed: the lowest first, and among those the youngest.
-    fn evictable(
+    pub(super) fn evictable(
         &self,
         above: Precedence,
         owns_nothing: impl Fn(ProcessId) -> bool,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::preemption::Preemption;
 use super::queue::{NextWorker, Queue};
+use super::shortage::Shortage;
 use super::worker::{State, Worker};
 use crate::context::Context;
 use crate::signal::SlotId;
@@ -31,6 +32,7 @@ pub(super) struct Pool {
     /// What blocked tasks are waiting to have back. No new task may take it.
     pub claimed: Resources,
     pub preemption: Preemption,
+    pub shortage: Shortage,
     workers: BTreeMap<ProcessId, Worker>,
     /// For each job, the most lately used last.
     idle: Map<JobId, Vec<ProcessId>>,
@@ -49,6 +51,7 @@ impl Pool {
             in_use,
             claimed,
             preemption,
+            shortage: Shortage::default(),
             workers,
             idle,
             running,

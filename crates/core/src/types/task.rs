@@ -226,6 +226,11 @@ impl Resources {
         }
     }
 
+    /// In bytes.
+    pub(crate) fn memory(&self) -> u64 {
+        self.amount(MEMORY)
+    }
+
     /// The named resources other than memory.
     pub(crate) fn custom(&self) -> impl Iterator<Item = (&String, &u64)> {
         self.named.iter().filter(|(name, _)| *name != MEMORY)

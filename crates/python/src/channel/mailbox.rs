@@ -216,6 +216,7 @@ impl Contents {
             | Reply::Whereabouts(request, _)
             | Reply::Provenance(request, _)
             | Reply::Cpus(request, _)
+            | Reply::Backlog { request, .. }
             | Reply::Obstacle(request, _)
             | Reply::ExitLosses(request, _)
             | Reply::Stream(request, _)

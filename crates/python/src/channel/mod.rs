@@ -5,6 +5,7 @@
 
 mod heirs;
 mod mailbox;
+mod pacing;
 mod side_reads;
 mod socket;
 
@@ -21,6 +22,7 @@ use tenure_store::Ring;
 use self::heirs::Heirs;
 pub use self::heirs::Pin;
 pub use self::mailbox::{Closed, Mailbox, StreamId, Topic};
+use self::pacing::Pacing;
 use self::side_reads::SideReads;
 use self::socket::Socket;
 use crate::errors::TenureError;
@@ -42,6 +44,7 @@ pub struct Channel {
     heirs: Heirs,
     read_cache: ReadCache,
     side_reads: SideReads,
+    pacing: Pacing,
 }
 
 enum Transport {
@@ -65,9 +68,19 @@ impl Channel {
     }
 
     fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
-        let (next_request, leases, heirs, read_cache, side_reads) = Default::default();
+        let (next_request, leases, heirs, read_cache, side_reads, pacing) = Default::default();
         let generation = Generation::current();
-        Arc::new(Self { transport, mailbox, generation, next_request, leases, heirs, read_cache, side_reads })
+        Arc::new(Self {
+            transport,
+            mailbox,
+            generation,
+            next_request,
+            leases,
+            heirs,
+            read_cache,
+            side_reads,
+            pacing,
+        })
     }
 
     pub fn mailbox(&self) -> &Mailbox {
@@ -105,17 +118,18 @@ impl Channel {
 
     /// Posts a request that a program can make without limit, and holds the program back if the node lags.
     pub fn post_paced(&self, py: Python<'_>, request: Request) {
+        if let Request::Submit(call, _) = &request {
+            self.pacing.note_call(call.args.len());
+        }
         if self.post(request) == Backlog::Long {
             py.detach(|| self.wait_if_behind(Backlog::Long));
         }
     }
 
-    /// Holds back a driver that has too many unfinished tasks. An error is a signal's exception.
-    pub fn await_leave_to_submit(&self, py: Python<'_>) -> PyResult<()> {
-        while let Transport::Embedded(requests) = &self.transport
-            && requests.is_throttled()
-            && self.is_open()
-        {
+    /// Holds back a process that has too many unfinished tasks. An error is a signal's exception.
+    pub fn await_leave_to_submit(self: &Arc<Self>, py: Python<'_>) -> PyResult<()> {
+        let Transport::Embedded(requests) = &self.transport else { return self.pace_worker(py) };
+        while requests.is_throttled() && self.is_open() {
             py.detach(|| requests.wait_while_throttled(SIGNAL_CHECK));
             py.check_signals()?;
         }

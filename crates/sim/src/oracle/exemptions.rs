@@ -117,6 +117,7 @@ exemptions! {
     TaskAwaitsCalm,
     NodeAwaitsInputs,
     NodeSavesUp,
+    NodeAwaitsMemory,
     AccountAtCap,
     NodeHasLessThanOneCpu,
     NodeAtWorkerLimit,

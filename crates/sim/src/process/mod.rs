@@ -318,6 +318,7 @@ impl Process {
             | Reply::Whereabouts(..)
             | Reply::Provenance(..)
             | Reply::Cpus(..)
+            | Reply::Backlog { .. }
             | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }

@@ -125,7 +125,9 @@ impl Machine {
         if event == Event::AllKilled {
             self.all_killed_at = Some(env.now());
         }
-        self.was_short_of_memory |= matches!(event, Event::MemoryLow(_));
+        if matches!(event, Event::MemoryLow(_)) {
+            (self.was_short_of_memory, self.memory.alarmed_at) = (true, Some(env.now()));
+        }
         self.give(NodeInput::Event(event), env);
         self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::Poll(self.id));
     }
@@ -227,6 +229,9 @@ impl Machine {
     }
 
     pub fn post(&mut self, process: ProcessId, reply: Reply, env: &mut Env) {
+        if matches!(reply, Reply::Retire | Reply::Finish) && self.memory.alarmed_at == Some(env.now()) {
+            self.memory.on_asked_to_exit(process, env.now());
+        }
         if let Some(process) = self.processes.get_mut(&process) {
             process.post(reply, env);
         }

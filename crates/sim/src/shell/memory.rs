@@ -22,6 +22,10 @@ const LEAK_STEP: Duration = Duration::from_millis(10);
 /// A node that has had this long with less than a twentieth of the memory left must have chosen a worker.
 const WARNING_ENOUGH: Duration = Duration::from_millis(200);
 
+/// The manual gives an idle worker this long to exit by itself, and a killed task this long to wait for room.
+const EXIT_AWAITED_FOR: Duration = Duration::from_millis(500);
+const ROOM_AWAITED_FOR: Duration = Duration::from_secs(60);
+
 type Processes = BTreeMap<ProcessId, Process>;
 
 pub struct Memory {
@@ -33,24 +37,37 @@ pub struct Memory {
     kernel_kills: u64,
     /// The last time that there was enough, or that the node could do nothing about it.
     blameless_at: Time,
+    /// The node has asked an idle worker that leaks to exit, and may wait until then.
+    exit_awaited_until: Time,
+    pub alarmed_at: Option<Time>,
 }
 
 struct Leak {
     bytes: u64,
     bytes_per_second: u64,
+    was_asked: bool,
 }
 
 impl Memory {
     pub fn new(node: NodeId, now: Time) -> Self {
         let (pressure, leaks) = (Pressure::new(0, now), BTreeMap::new());
-        Self { node, pressure, is_watched: false, leaks, kernel_kills: 0, blameless_at: now }
+        Self {
+            node,
+            pressure,
+            is_watched: false,
+            leaks,
+            kernel_kills: 0,
+            blameless_at: now,
+            exit_awaited_until: now,
+            alarmed_at: None,
+        }
     }
 
     pub fn spring_leak(&mut self, worker: ProcessId, bytes_per_second: u64, env: &mut Env) {
         if self.leaks.contains_key(&worker) {
             return;
         }
-        self.leaks.insert(worker, Leak { bytes: 0, bytes_per_second });
+        self.leaks.insert(worker, Leak { bytes: 0, bytes_per_second, was_asked: false });
         if !std::mem::replace(&mut self.is_watched, true) {
             env.agenda.after(Duration::ZERO, Action::ReadMemory(self.node));
         }
@@ -59,6 +76,17 @@ impl Memory {
 
     pub fn is_leaking(&self, worker: ProcessId) -> bool {
         self.leaks.contains_key(&worker)
+    }
+
+    /// Only the first request counts, so that asking again and again excuses nothing.
+    pub fn on_asked_to_exit(&mut self, worker: ProcessId, now: Time) {
+        if self.leaks.get_mut(&worker).is_some_and(|leak| !std::mem::replace(&mut leak.was_asked, true)) {
+            self.exit_awaited_until = now + EXIT_AWAITED_FOR;
+        }
+    }
+
+    pub fn was_lately_low(&self, now: Time) -> bool {
+        self.alarmed_at.is_some_and(|at| now - at <= ROOM_AWAITED_FOR)
     }
 
     /// The worker takes some more. Returns how it dies, if that was the last of it.
@@ -76,7 +104,8 @@ impl Memory {
 
         let (now, available) = (env.now(), self.reading(processes).available_bytes);
         let is_paused = env.troubles.is_on(now, |it| it == Trouble::Paused(Site::Node(self.node)));
-        if available >= TOTAL_BYTES / 20 || is_paused || processes.values().any(Process::is_dying) {
+        let is_awaiting_exit = now < self.exit_awaited_until || processes.values().any(Process::is_dying);
+        if available >= TOTAL_BYTES / 20 || is_paused || is_awaiting_exit {
             self.blameless_at = now;
         }
         let warning = now - self.blameless_at;
