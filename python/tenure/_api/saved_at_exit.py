@@ -3,12 +3,13 @@
 That file has what tasks left for the handler to save, which the driver's copy lacks.
 """
 
+import atexit
 import os
 import sys
 import threading
 from typing import Any
 
-from tenure._native import add_audit_hook, fail_at_exit, real_path
+from tenure._native import NativeFiles, add_audit_hook, fail_at_exit, real_path
 from tenure.exceptions import ExitHandlerError
 
 _paths: set[str] = set()
@@ -19,6 +20,10 @@ def note(paths: list[str]) -> None:
     if not _paths:
         _watch()
     _paths.update(paths)
+    if threading.main_thread().is_alive():
+        atexit.register(NativeFiles.keep, paths)  # The handler that was registered last runs first.
+    else:
+        NativeFiles.keep(paths)
 
 
 def _watch() -> None:

@@ -8,6 +8,14 @@ import weakref
 from typing import Any, Self
 
 
+def expose_descriptor(archive: Any) -> None:
+    """A tar stream, as of the mode "w|gz", writes to a bare descriptor. This gives it a file object instead."""
+    stream = getattr(archive, "fileobj", None)
+    if type(getattr(stream, "fileobj", None)).__name__ == "_LowLevelFile":
+        if archive.mode == "w" and not archive.closed:
+            archive.fileobj.fileobj = io.FileIO(archive.fileobj.fileobj.fd, "w")
+
+
 class Archive:
     def __init__(self, layers: list[Any]) -> None:
         """`layers` are the archive and all that it writes through, down to the file on the disk."""

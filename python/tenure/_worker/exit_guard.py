@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from tenure._code import commands, writes
-from tenure._native import Worker, add_audit_hook
+from tenure._native import NativeFiles, Worker, add_audit_hook
 from tenure._state.surroundings import file_guard
 from tenure._state.surroundings.file_guard import Repeat
 from tenure._worker import threads
@@ -47,6 +47,8 @@ _guard = _Guard()
 
 written_anew: set[str] = set()
 """The new files of handlers that the driver runs too. Its copies must not replace them."""
+written_natively: set[str] = set()
+"""The notes that this module has taken from `NativeFiles`."""
 
 
 @contextlib.contextmanager
@@ -61,13 +63,22 @@ def guarding(
     outer = _guard.repeat, _guard.is_early, _guard.report
     _guard.repeat, _guard.is_early, _guard.report = repeat, is_early, report
     try:
-        # That guard sees native code and databases.
-        with (
-            file_guard.guarding(repeat.module, None, at_exit=_refuse) if repeat else contextlib.nullcontext()
-        ):
+        with _guarding_native_code(repeat) if repeat else contextlib.nullcontext():
             yield
     finally:
         _guard.repeat, _guard.is_early, _guard.report = outer
+
+
+@contextlib.contextmanager
+def _guarding_native_code(repeat: Repeat) -> Iterator[None]:
+    """The guard of imports sees native code and databases."""
+    written_natively.update(NativeFiles.note_writes(True))
+    try:
+        with file_guard.guarding(repeat.module, None, at_exit=_refuse):
+            yield
+    finally:
+        written_natively.update(paths := NativeFiles.note_writes(True))
+        written_anew.update(filter(file_guard.may_be_data, paths))
 
 
 def take_kept() -> list[str]:

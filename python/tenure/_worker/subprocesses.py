@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tenure._native import Worker, add_audit_hook
+from tenure._worker import leftover_processes
 
 _SHUTDOWN = (signal.SIGTERM, signal.SIGHUP)
 _SIGNALLED_IN_A_SHELL = 128
@@ -22,6 +23,7 @@ def watch() -> None:
 
     def handle_and_report(process: subprocess.Popen[Any], status: int) -> None:
         handle_status(process, status)
+        leftover_processes.fed.discard(process)
         _report(process.pid, status)
 
     subprocess.Popen._handle_exitstatus = handle_and_report  # type: ignore[attr-defined]

@@ -16,7 +16,7 @@ use crate::{ExitLosses, ExitReport, ExitWork, JobId, Message, NodeId, ProcessId,
 
 /// A worker whose task is in native code does not see the order. One with no task will, however slow its machine is.
 const BEGUN_WITHIN: Duration = Duration::from_secs(5);
-/// For [`ExitWork::Routine`]. An actor that is in a long native call does not begin it.
+/// For [`ExitWork::Routine`] to begin. An actor that is in a long native call does not begin it.
 const ROUTINE_WITHIN: Duration = Duration::from_secs(5);
 /// A worker waits a minute at most for its threads, but a handler may hang.
 const DONE_WITHIN: Duration = Duration::from_secs(90);
@@ -108,6 +108,12 @@ impl Node {
                 ExitWork::Routine => cx.now - *told < ROUTINE_WITHIN,
                 ExitWork::Pending if self.runner.running_attempt(process).is_some() => {
                     cx.now - *told < BEGUN_WITHIN
+                }
+                ExitWork::UnderWay if cx.now - *told >= DONE_WITHIN => {
+                    let text =
+                        format!("The worker's exit had not ended after {DONE_WITHIN:?}, and was cut short.");
+                    cx.send(driver, Message::ExitReport(process, ExitReport::Failed(text)));
+                    false
                 }
                 ExitWork::Pending | ExitWork::UnderWay => cx.now - *told < DONE_WITHIN,
             });

@@ -10,6 +10,7 @@ mod linking;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -23,6 +24,8 @@ use pyo3::prelude::*;
 struct Watch {
     /// While it is there, no other file that has data may be emptied, removed or replaced.
     may_destroy: Option<BTreeSet<PathBuf>>,
+    /// These files may not be emptied or replaced, and an attempt fails the process as it exits.
+    kept: BTreeSet<PathBuf>,
     /// These threads may destroy any file.
     spared_threads: Vec<libc::pthread_t>,
     /// The files that native code has made while the others were protected.
@@ -39,6 +42,7 @@ struct Watch {
 
 static WATCH: Mutex<Watch> = Mutex::new(Watch {
     may_destroy: None,
+    kept: BTreeSet::new(),
     spared_threads: Vec::new(),
     made: BTreeSet::new(),
     saved: BTreeSet::new(),
@@ -86,6 +90,12 @@ impl NativeFiles {
         watch.spared_threads = spared_threads;
         watch.may_destroy = paths.map(BTreeSet::from_iter);
         texts(mem::take(&mut watch.saved))
+    }
+
+    /// For a driver that is exiting. Makes calls fail that would empty or replace these files of its workers' handlers.
+    #[staticmethod]
+    fn keep(paths: Vec<PathBuf>) {
+        begin().kept.extend(paths);
     }
 
     /// Starts or stops noting the files that are read, or whose status is. Returns those noted so far.
@@ -190,6 +200,19 @@ impl Watch {
                 self.measured.extend(located(path));
             }
             return true;
+        }
+        if matches!(purpose, Use::Destroy)
+            && !self.kept.is_empty()
+            && fs::canonicalize(path).is_ok_and(|it| self.kept.contains(&it) && !is_of_a_database(&it))
+        {
+            let path = path.display();
+            _ = writeln!(
+                io::stderr(),
+                "tenure: an exit handler or finalizer has saved {path} in a worker, and the driver's may not replace that. \
+                 Let each process append or use a file of its own, or have tasks return their rows."
+            );
+            crate::exit_status::fail_at_exit();
+            return false;
         }
         // SAFETY: the call has no preconditions.
         let is_spared = self.spared_threads.contains(&unsafe { libc::pthread_self() });

@@ -1,0 +1,104 @@
+"""The processes that are still running as a worker ends. Its node is about to kill them all.
+
+**A command that reads from this worker gets to finish**, as it would after a script's exit had closed its pipe.
+**The processes of a task that is cut short die first**, or they would go on beside its next attempt.
+"""
+
+import contextlib
+import functools
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from tenure._native import Worker, add_audit_hook
+from tenure._worker import threads
+from tenure.exceptions import StateError
+
+_MOST_ROUNDS_OF_KILLS = 100
+
+fed: set[subprocess.Popen[Any]] = set()
+"""The commands whose input is a pipe from this worker, until they are known to have ended."""
+_first_start: tuple[int | None, int] = None, 0
+"""The last turn that has started a process, and when it started its first, in the kernel's ticks."""
+
+
+class Process(NamedTuple):
+    pid: int
+    started_ticks: int
+
+
+def watch() -> None:
+    make: Callable[..., None] = subprocess.Popen.__init__
+
+    @functools.wraps(make)
+    def make_and_note(process: subprocess.Popen[Any], /, *args: Any, **kwargs: Any) -> None:
+        make(process, *args, **kwargs)
+        if process.stdin is not None:
+            fed.add(process)
+
+    subprocess.Popen.__init__ = make_and_note  # type: ignore[method-assign,assignment]
+    add_audit_hook(["subprocess.Popen", "os.fork", "os.forkpty", "os.posix_spawn"], _note_start)
+
+
+def _note_start(_event: str, _args: tuple[Any, ...]) -> None:
+    global _first_start
+    if (turn := Worker.turn_of_thread()) is not None and turn > (_first_start[0] or -1):
+        _first_start = turn, int(time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK"))
+
+
+def live() -> Iterator[Process]:
+    """This worker's children, and the rest of its process group.
+
+    It reaps none, since a task may yet ask how one has ended. The two helpers of `multiprocessing` only wait
+    for this process to exit, and the fork server's children are in the group.
+    """
+    pid = os.getpid()
+    tracker, server = (sys.modules.get(f"multiprocessing.{it}") for it in ("resource_tracker", "forkserver"))
+    idle = (pid, tracker and tracker._resource_tracker._pid, server and server._forkserver._forkserver_pid)
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
+            name, _, rest = status.read().rpartition(b")")
+            state, parent, group, *fields = rest.split()
+            if name.endswith(b"(tenure-keeper"):  # It only shares pages, for the check of state.
+                continue
+            if int(process) not in idle and pid in (int(parent), int(group)) and state != b"Z":
+                yield Process(int(process), int(fields[16]))
+
+
+def kill_those_of_the_task() -> None:
+    """Older ones may be needed by the exit handlers, or may have the rows of finished tasks."""
+    turn, since = _first_start
+    for _ in range(_MOST_ROUNDS_OF_KILLS if turn is not None and turn == Worker.turn_of_thread() else 0):
+        if not (doomed := [it.pid for it in live() if it.started_ticks >= since]):
+            return
+        for pid in doomed:
+            with contextlib.suppress(OSError):
+                os.kill(pid, signal.SIGKILL)
+
+
+def sinks() -> set[subprocess.Popen[Any]]:
+    """The running commands that may be saving what they are fed. One that answers on a pipe is a server."""
+    return {it for it in _running() if it.stdout is None}
+
+
+def _running() -> set[subprocess.Popen[Any]]:
+    return {it for it in fed.copy() if it.poll() is None}
+
+
+def finish_fed(patience_s: int) -> None:
+    """Ends their input, and waits for the sinks."""
+    for process in _running():
+        with contextlib.suppress(OSError, ValueError):  # It has ended meanwhile.
+            assert process.stdin is not None
+            process.stdin.close()
+    if running := threads.wait_for(sinks, patience_s):
+        names = ", ".join(sorted(str(it.args) for it in running))
+        raise StateError(
+            f"A task has left a command that reads from its worker, and that has not ended within "
+            f"{patience_s} s of the end of its input: {names}. Its work is lost. Wait for it in the task or "
+            "in an exit handler. If it needs no input, give it stdin=subprocess.DEVNULL."
+        )
