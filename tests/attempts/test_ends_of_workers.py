@@ -288,7 +288,7 @@ def test_a_server_that_a_task_has_left_does_not_hold_up_its_workers_handlers(loc
         atexit.register((tmp_path / "saved").touch)
         import multiprocessing  # Its own handler comes first, and would wait for the server.
 
-        multiprocessing.get_context("fork").Process(target=time.sleep, args=[600]).start()
+        multiprocessing.get_context("fork").Process(target=time.sleep, args=[600], daemon=True).start()
 
     get(tenure.remote(start).remote())
     tenure.shutdown()
