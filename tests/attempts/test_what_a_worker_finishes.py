@@ -11,6 +11,7 @@ HEAD = """
 import functools, multiprocessing, os, subprocess, tempfile, threading, time, tenure
 def own(ending): return f"{os.environ['OUT']}/{os.getpid()}{ending}"
 """
+CRASH = "tenure.wait([tenure.remote(max_retries=0)(lambda: os._exit(1)).remote()])"
 
 
 @pytest.fixture
@@ -52,13 +53,20 @@ def test_a_native_stream_is_closed_whatever_holds_it(job, holder, is_a_module):
 
 
 @pytest.mark.parametrize("way", ["fork", "spawn", "forkserver"])
-def test_a_task_waits_for_its_process_however_that_is_started(job, way):
+def test_a_worker_waits_for_a_tasks_process_however_that_is_started(job, way):
     source = f"""
 def write(row):
     command = f"sleep 0.3; echo {{row}} > {{own(row)}}"
     multiprocessing.get_context({way!r}).Process(target=os.system, args=[command]).start()
 """
-    job(source, ending="assert len(os.listdir(os.environ['OUT'])) == 4").succeed()
+    job(source).succeed()
+    assert job.rows() == [0, 1, 2, 3]
+
+
+def test_a_crash_is_a_loss_while_a_finished_tasks_process_runs(job):
+    source = "def write(row): multiprocessing.Process(target=time.sleep, args=[30]).start()"
+    program = job(source, ending=CRASH)
+    assert program.exit_code() == 1 and "ExitHandlerError" in program.stderr
 
 
 def test_a_task_does_not_wait_for_a_manager(job):
@@ -75,7 +83,6 @@ def write(row):
         PIPES.append(subprocess.Popen({}, shell=True, stdin=subprocess.PIPE, stdout={}, text=True))
     print(row, file=PIPES[0].stdin)
 """
-CRASH = "tenure.wait([tenure.remote(max_retries=0)(lambda: os._exit(1)).remote()])"
 
 
 def test_a_command_that_outlasts_the_end_of_its_input_fails_the_job(job):

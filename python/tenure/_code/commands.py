@@ -1,15 +1,17 @@
 """The command in an audit event of `os.system` or `subprocess.Popen`."""
 
 import contextlib
+import itertools
 import os
 import re
+import shlex
 from typing import Any
 
 EVENTS = ["os.system", "subprocess.Popen"]
 
 _WORD = re.compile(r"""[^\s"'<>|;&=]+""")
 _VARIABLE = re.compile(r"\$(\w+)|\$\{(\w+)\}")
-_MOST_WORDS = 200
+_MOST_WORDS, _MOST_FOLDERS = 200, 4
 
 
 def text_of(event: str, args: tuple[Any, ...]) -> str:
@@ -29,3 +31,21 @@ def text_of(event: str, args: tuple[Any, ...]) -> str:
 def words_of(event: str, args: tuple[Any, ...]) -> list[str]:
     """Any of them may be a path."""
     return _WORD.findall(text_of(event, args))[:_MOST_WORDS]
+
+
+def paths_of(event: str, args: tuple[Any, ...]) -> set[str]:
+    """Where its words lead, with their spaces or without. It may enter any folder that it names."""
+    words = args[1] if event == "subprocess.Popen" else args[0]
+    whole = [] if isinstance(words, str | bytes | os.PathLike) else list(map(os.fsdecode, words))
+    names = {*words_of(event, args), *whole[:_MOST_WORDS]}
+    if any(it in (text := text_of(event, args)) for it in "\"'\\"):
+        with contextlib.suppress(ValueError):
+            (lexer := shlex.shlex(text, posix=True, punctuation_chars=True)).whitespace_split = True
+            names.update(itertools.islice(lexer, _MOST_WORDS))
+    names.update([it.partition("=")[2] for it in names if "=" in it])
+    with contextlib.suppress(OSError):  # The current folder has gone.
+        start = os.path.abspath(os.fsdecode((event == "subprocess.Popen" and args[2]) or "."))
+        paths = {os.path.join(start, it) for it in names if it and "\0" not in it}
+        folders = sorted(filter(os.path.isdir, paths))[:_MOST_FOLDERS]
+        return paths | {os.path.join(at, it) for at in folders for it in names if it and "\0" not in it}
+    return set()

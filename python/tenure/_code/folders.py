@@ -158,8 +158,17 @@ def _volume(device: int) -> str:
             for mount in mounts:
                 if mount.split()[2] == f"0:{os.minor(device)}" and (export := _export_of(mount)):
                     return export
+    return f"{machine()}/{device}"
+
+
+@functools.cache
+def machine() -> str:
     with open("/proc/sys/kernel/random/boot_id") as boot:
-        return f"{boot.read().strip()}/{device}"
+        return boot.read().strip()
+
+
+def may_be_seen_from(other_machine: str, path: str) -> bool:
+    return (identity(path) or "").startswith(("network/", f"{other_machine}/"))
 
 
 def _export_of(mount: str) -> str | None:

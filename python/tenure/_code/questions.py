@@ -31,6 +31,7 @@ _SAFE_SUBJECTS = {
     "is_only_advanced",
     "is_unseeded",
     "left_changed",
+    "loss_of_files",
     "outputs",
     "saved_at_exit",
     "value_of_import",

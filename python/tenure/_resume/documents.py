@@ -7,7 +7,7 @@ from tenure._native import checksum
 from tenure._storage import Storage
 from tenure.exceptions import ResumeError
 
-VERSION = 5
+VERSION = 6
 
 
 class DamagedError(Exception):

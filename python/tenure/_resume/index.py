@@ -46,7 +46,12 @@ class Stamp(NamedTuple):
     @property
     def number(self) -> int:
         """That of its launch."""
-        return int(self.launch.partition("-")[0])
+        return number_of(self.launch)
+
+
+def number_of(launch: str) -> int:
+    """It is given a launch's folder."""
+    return int(launch.partition("-")[0])
 
 
 class OldCall(NamedTuple):

@@ -9,11 +9,10 @@ from typing import Any, Self
 
 
 def expose_descriptor(archive: Any) -> None:
-    """A tar stream, as of the mode "w|gz", writes to a bare descriptor. This gives it a file object instead."""
-    stream = getattr(archive, "fileobj", None)
-    if type(getattr(stream, "fileobj", None)).__name__ == "_LowLevelFile":
-        if archive.mode == "w" and not archive.closed:
-            archive.fileobj.fileobj = io.FileIO(archive.fileobj.fileobj.fd, "w")
+    """Gives a file object to a tar stream, as of the mode "w|gz", which writes to a bare descriptor."""
+    below: Any = getattr(getattr(archive, "fileobj", None), "fileobj", None)
+    if type(below).__name__ == "_LowLevelFile" and archive.mode == "w" and not archive.closed:
+        archive.fileobj.fileobj = io.FileIO(below.fd, "w")
 
 
 class Archive:

@@ -1,6 +1,6 @@
 """The processes that are still running as a worker ends. Its node is about to kill them all.
 
-**A command that reads from this worker gets to finish**, as it would after a script's exit had closed its pipe.
+**A command that reads from this worker gets to finish**, as it would once a script had exited.
 **The processes of a task that is cut short die first**, or they would go on beside its next attempt.
 """
 
