@@ -119,8 +119,9 @@ class Losses:
         if keys := self._consumed.pop(name, None):
             self._store(keys)
             raise ResumeError(
-                f"{name!r} must be computed again, but its tasks have removed {with_root(min(keys), self._root)}"
-                ", and this launch has skipped the name that wrote it. Launch again, which computes both."
+                f"{name!r} must be computed again, but its tasks have removed "
+                f"{with_root(min(keys), self._root)}, and this launch has skipped the name that wrote it. "
+                "Launch again, which computes both."
             )
 
     def is_new(self, path: str) -> bool:
@@ -195,13 +196,14 @@ class Losses:
 
     @functools.cached_property
     def _removers(self) -> dict[str, list[str]]:
-        each = {
-            key: [name for name, it in of.items() if it == (True, None)] for key, of in self._records.items()
-        }
-        return {key: names for key, names in each.items() if names}
+        found = collections.defaultdict[str, list[str]](list)
+        for key, records in self._records.items():
+            for name in (name for name, it in records.items() if it == (True, None)):
+                found[key].append(name)
+        return dict(found)
 
     def _stands(self, first: str) -> bool:
-        """Whether a name that has yet to come up has lost nothing. Its own files may have been removed too."""
+        """Whether a name that has yet to come up has lost nothing. Its files may have been removed too."""
         needed_by: dict[str, str | None] = {first: None}
         waiting = [first]
         while waiting:
@@ -307,9 +309,9 @@ class Losses:
     def _partial_loss(self, rows_key: str) -> ResumeError:
         path, _, table = with_root(rows_key.removeprefix(runs.ROWS), self._root).partition("\2")
         return ResumeError(
-            f"The table {table} of {path} has lost rows of saved tasks, and other rows of those tasks are still "
-            "in that database. To run them again would double those. Delete all of the run's rows, so that its "
-            'names are computed again, or pass resume_despite=["files"] to init().'
+            f"The table {table} of {path} has lost rows of saved tasks, and other rows of those tasks are "
+            "still in that database. To run them again would double those. Delete all of the run's rows, so "
+            'that its names are computed again, or pass resume_despite=["files"] to init().'
         )
 
     @functools.cached_property
