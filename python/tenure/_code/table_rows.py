@@ -4,6 +4,8 @@ import contextlib
 import os
 import urllib.parse
 
+ENDINGS = "-journal", "-shm", "-wal"
+"""Those of the files that SQLite keeps beside a database."""
 _PATIENCE_S = 0.2
 
 
@@ -15,7 +17,7 @@ def last_rows(path: str) -> dict[str, int] | None:
     """
     import sqlite3
 
-    if not os.path.exists(path):
+    if not os.path.isfile(path):
         return {}
     address, found = f"file:{urllib.parse.quote(os.fsencode(path))}?mode=rw", {}
     with (
