@@ -229,10 +229,10 @@ def test_the_sample_of_format_2_is_resumed(tmp_path):
 
 def test_a_run_of_a_later_format_is_refused(night, monkeypatch):
     night.write(SQUARES)
-    monkeypatch.setattr(documents, "VERSION", 6)
+    monkeypatch.setattr(documents, "VERSION", 7)
     os.mkdir(night.address)
     Path(night.address, "launch-1").write_bytes(documents.encode("launch-1", {}))
-    assert "has format 6, and this release of tenure reads formats up to 5" in night.fail()
+    assert "has format 7, and this release of tenure reads formats up to 6" in night.fail()
 
 
 BEHIND_A_HANDLE = {

@@ -188,3 +188,109 @@ print(len(set(tenure.get([tenure.checkpoint(it, read.remote, *drawn) for it in e
 """)
     night.succeed(DESKS="a")
     assert night.succeed(DESKS="ab") == "1"
+
+
+def test_a_chain_in_which_each_name_removes_the_last_ones_file_is_kept(night):
+    night.write(f"""{START}
+@tenure.remote
+def step(number, _):
+    (OUT / str(number)).write_text("state")
+    (OUT / str(number - 1)).unlink(missing_ok=True)
+init()
+last = None
+for it in range(1200):
+    last = tenure.checkpoint(str(it), step.remote, it, last)
+tenure.get(last)
+""")
+    night.succeed(), night.succeed()
+    assert computed(night.address) == []
+
+
+def test_a_name_that_must_run_again_does_not_miss_the_files_that_it_has_consumed(night):
+    night.write(f"""{START}
+export = tenure.remote(lambda: (OUT / "part").write_text("row"))
+draw = tenure.remote(lambda: (OUT / "shock").write_text(os.urandom(8).hex()))
+@tenure.remote
+def merge(*_):
+    return [(it.read_text(), it.unlink())[0] for it in OUT.glob("part")]
+if env("CLEAR"):
+    (OUT / "shock").unlink()
+init()
+inputs = tenure.checkpoint("export", export.remote), tenure.checkpoint("draw", draw.remote)
+print(*tenure.get(tenure.checkpoint("merge", merge.remote, *inputs)))
+""")
+    assert night.succeed() == "row"
+    assert "Launch again" in night.fail(CLEAR="1")
+    assert night.succeed() == "row"
+
+
+SLOW_INPUTS = f"""{START}
+@tenure.remote(num_cpus=0)
+def load(desk, clears):
+    time.sleep(3)
+    if clears:
+        (OUT / str(desk)).unlink()
+export = tenure.remote(lambda desk, _: (OUT / str(desk)).write_text("row"))
+init()
+inputs = (load.remote(it, it == 9 and bool(env("CLEAR"))) for it in range(10))
+handles = [tenure.checkpoint(str(desk), export.remote, desk, it) for desk, it in enumerate(inputs)]
+print(sum(1 for it in handles), len(tenure.get(handles)), len(os.listdir(OUT)))
+"""
+
+
+def test_names_that_each_have_a_slow_plain_input_are_kept_and_a_late_loss_is_not_silent(night):
+    night.write(SLOW_INPUTS)
+    assert [night.succeed(), night.succeed(), computed(night.address)] == ["10 10 10", "10 10 10", []]
+    assert "was skipped before a task among its inputs had finished" in night.fail(CLEAR="1")
+    assert [night.succeed(), computed(night.address)] == ["10 10 10", ["9"]]
+
+
+ROWS = f"""{START}
+def sql(text):
+    with sqlite3.connect(OUT / "db", timeout=30) as database:
+        found = [database.execute(it).fetchall() for it in text.split(";")][-1]
+    database.close()
+    return found
+sql("create table if not exists t(a);" + (env("FIRST") or ""))
+init()
+"""
+
+
+def test_a_table_that_has_lost_only_some_rows_of_saved_tasks_refuses_the_launch(night):
+    night.write(f"""{ROWS}
+insert = tenure.remote(lambda it: sql(f"insert into t values({{it}})"))
+for it in range(3):
+    tenure.get(tenure.checkpoint(str(it), insert.remote, it))
+print(len(sql("select * from t")))
+""")
+    assert night.succeed() == "3"
+    assert "has lost rows of saved tasks" in night.fail(FIRST="delete from t where a = 2")
+    assert night.succeed(FIRST="delete from t") == "3"
+
+
+def test_functions_that_insert_rows_are_skipped_only_while_those_are_there(night):
+    night.write(f"""{ROWS}
+def book(row):
+    sql(f"insert into t values('{{row}}')")
+    return square.remote(2)
+tenure.get([tenure.checkpoint(it, book, it) for it in env("NAMES")])
+print(*(it for it, in sql("select * from t order by a")))
+""")
+    assert [night.succeed(NAMES="ab"), night.succeed(NAMES="cab")] == ["a b", "a b c"]
+    assert night.succeed(NAMES="cab", FIRST="delete from t") == "a b c"
+
+
+def test_a_link_that_a_later_name_has_moved_costs_no_name(night):
+    night.write(f"""{START}
+@tenure.remote
+def export(name):
+    (OUT / name).mkdir()
+    (OUT / "current").unlink(missing_ok=True)
+    (OUT / "current").symlink_to(name)
+    (OUT / "current/rows").write_text(name)
+init()
+for it in "ab":
+    tenure.get(tenure.checkpoint(it, export.remote, it))
+""")
+    night.succeed(), night.succeed()
+    assert computed(night.address) == []

@@ -1,4 +1,4 @@
-"""Versions 2 to 5 are frozen. Never make these samples again: a new format gets new ones beside them.
+"""Versions 2 to 6 are frozen. Never make these samples again: a new format gets new ones beside them.
 
 A `draft` was saved by e592424b, before the last amendments of version 2.
 """
@@ -25,6 +25,7 @@ COMPUTED = {
     "format-3": ["error", "half batch"],
     "format-4": ["actor", "command", "lost", "other input"],
     "format-5": ["child", "other day", "status 1", "status 2"],
+    "format-6": ["cleared", "moved", "reader", "shared 2", "source"],
 }
 
 
@@ -97,6 +98,19 @@ def test_all_that_is_new_in_format_5_is_in_its_sample():
     assert [
         it for it in (*keys, "appended", "\x04part", "\x04path", '"version":5') if it.encode() not in stored
     ] == []
+
+
+def test_all_that_is_new_in_format_6_is_in_its_sample():
+    stored = b"".join(it.read_bytes() for it in SAMPLES.glob("format-6/run/*/*/*"))
+    keys = (
+        "added rows to",
+        "followed the link",
+        "used paths relative to",
+        "follows ",
+        "u0000lost",
+        "out/saved",
+    )
+    assert [it for it in (*keys, '"version":6') if it.encode() not in stored] == []
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():
