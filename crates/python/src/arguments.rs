@@ -23,11 +23,11 @@ use crate::{errors, holds};
 const MAX_INLINE_BYTES: u64 = 64 * 1024;
 
 thread_local! {
-    /// In a driver, the number of the checkpoint that this thread is in, or 0. Calls take it to their workers.
-    pub static CHECKPOINT_OF_THREAD: Cell<u32> = const { Cell::new(0) };
+    /// In a driver, the number of the checkpoint that this thread is in, or 0 for none. Calls take it to their workers.
+    pub static CHECKPOINT_OF_THREAD: Cell<Option<u32>> = const { Cell::new(None) };
 }
 
-/// In a worker, that of its latest task.
+/// In a worker, that of its latest task. In a driver, that for which the threads that have no number submit.
 pub static CHECKPOINT_OF_TASK: AtomicU32 = AtomicU32::new(0);
 
 pub struct Encoded {
@@ -103,7 +103,7 @@ pub fn encode(
         };
     }
     let carried = handle::live(&mentions).collect();
-    let checkpoint = CHECKPOINT_OF_THREAD.get().max(CHECKPOINT_OF_TASK.load(Relaxed));
+    let checkpoint = CHECKPOINT_OF_THREAD.get().unwrap_or_else(|| CHECKPOINT_OF_TASK.load(Relaxed));
     let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()?, checkpoint };
     let args = postcard::to_extend(&arguments, SmallVec::<[u8; 128]>::new()).expect("it takes any arguments");
     Ok(Encoded { args: args[..].into(), inputs, carried, recipes, handles })

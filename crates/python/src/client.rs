@@ -347,9 +347,15 @@ impl Client {
         DORMANT_GROUP.set(group.map(DormantGroup));
     }
 
-    /// In a driver: this thread's next tasks are for the checkpoint with this number, or for none. Returns the last one.
-    fn work_for(&self, checkpoint: u32) -> u32 {
+    /// In a driver: this thread's next tasks are for the checkpoint with this number, or with 0 for none. With `None` they
+    /// go by `work_by_default_for`. Returns the last one.
+    fn work_for(&self, checkpoint: Option<u32>) -> Option<u32> {
         crate::arguments::CHECKPOINT_OF_THREAD.replace(checkpoint)
+    }
+
+    /// In a driver: the same for all the other threads, which may be submitting for a checkpoint's function.
+    fn work_by_default_for(&self, checkpoint: u32) {
+        crate::arguments::CHECKPOINT_OF_TASK.store(checkpoint, std::sync::atomic::Ordering::Relaxed);
     }
 
     fn wake(&self, group: u64) -> PyResult<()> {
