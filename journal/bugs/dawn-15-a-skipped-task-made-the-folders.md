@@ -1,17 +1,13 @@
-# dawn-15: a skipped task made the folders
+# dawn-15: a relaunch skips the task that made its folders
 
-## How it showed
+**Found by** a tester of saved runs.
 
-A tester of saved runs found it. A named task only makes folders. A relaunch that lacks them skips it, and later tasks raise `FileNotFoundError`.
+**How it showed.** A named task only made the output's folders. A relaunch that lacked them skipped it, and later tasks raised `FileNotFoundError`.
 
-## Cause
+**Cause.** A new folder was not among a task's outputs.
 
-A folder that a task makes is not among its recorded files.
+**The fix.** It is now, and so is the removal of one.
 
-## Fix
+**Test.** `dawn_15_` in `tests/resuming/test_files_across_ends_and_relaunches.py`.
 
-None has been built yet.
-
-## Tests
-
-`dawn_15_`.
+**Cost.** None was found.

@@ -136,3 +136,23 @@ def test_an_exit_that_is_cut_short_fails_the_job(job, tmp_path, monkeypatch):
     program = job("def write(row): __import__('prod' + 'ucer')")
     assert program.exit_code(150) == 1 and "was cut short" in program.stderr
     assert time.monotonic() - began > 60
+
+
+@pytest.mark.parametrize("loop", ["threading.main_thread().is_alive() or ROWS", "not STOP"])
+def test_an_imports_thread_with_a_long_backlog_saves_its_rows_or_fails_the_job(job, loop):
+    source = f"""
+ROWS, STOP = [], []
+tenure.local("sink.ROWS"), tenure.local("sink.STOP")
+def save():
+    while {loop}:
+        time.sleep(6 if ROWS else 0.1)
+        with open(own(".csv"), "a") as file:
+            file.writelines([f"{{ROWS.pop()}} "] if ROWS else [])
+threading.Thread(target=save).start()
+def write(row): ROWS.extend([row, row])
+"""
+    program = job(source, ending="sink.STOP.append(1)")
+    assert program.exit_code() != 0 or len(job.rows()) == 8
+
+
+OPEN_CASES = {"test_an_imports_thread_with_a_long_backlog_saves_its_rows_or_fails_the_job[not STOP]": "old-2"}

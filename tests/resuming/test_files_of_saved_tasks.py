@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.scenes.nights import computed
+from support.scenes.nights import REFUSED, answer, computed
 
 START = """
 import pathlib, shutil, sqlite3, subprocess
@@ -294,3 +294,36 @@ for it in "ab":
 """)
     night.succeed(), night.succeed()
     assert computed(night.address) == []
+
+
+def test_a_spawned_process_writes_files_that_a_relaunch_does_not_lose(night):
+    night.write(f"""{START}
+@tenure.remote
+def export():
+    import multiprocessing
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        pool.apply(pathlib.Path.write_text, [OUT / "a", "a"])
+(OUT / "a").unlink(missing_ok=True)
+init()
+tenure.get(tenure.checkpoint("a", export.remote))
+{READ}
+""")
+    assert [night.succeed(), night.succeed()] == ["a", "a"]
+
+
+def test_a_function_that_inserts_rows_and_changes_a_variable_does_not_double_them(night):
+    night.write(f"""{ROWS}
+booked = []
+def book():
+    booked.append(sql("insert into t values(1)"))
+    return square.remote(2)
+tenure.get(tenure.checkpoint("book", book))
+print(len(sql("select * from t")))
+""")
+    assert [night.succeed(), answer(night)] in (["1", "1"], ["1", REFUSED])
+
+
+OPEN_CASES = {
+    "test_a_spawned_process_writes_files_that_a_relaunch_does_not_lose": "dawn-8",
+    "test_a_function_that_inserts_rows_and_changes_a_variable_does_not_double_them": "nights-54",
+}
