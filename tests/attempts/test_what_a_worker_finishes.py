@@ -18,10 +18,10 @@ CRASH = "tenure.wait([tenure.remote(max_retries=0)(lambda: os._exit(1)).remote()
 def job(script, tmp_path):
     (out := tmp_path / "out").mkdir()
 
-    def start(source, is_a_module=True, ending="", options=""):
+    def start(source, is_a_module=True, ending=""):
         (tmp_path / "sink.py").write_text(HEAD + source)
         top = "import os, time, tenure, sink\nfrom sink import write" if is_a_module else HEAD + source
-        tasks = f"for it in range(4): tenure.get(tenure.remote(write).options({options}).remote(it))"
+        tasks = "task = tenure.remote(write)\nfor it in range(4): tenure.get(task.remote(it))"
         return script(f"{top}\ntenure.init(num_cpus=1)\n{tasks}\n{ending}\ntenure.shutdown()", OUT=str(out))
 
     def rows():

@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import json
 import os
+import tempfile
 from typing import Any
 
 from tenure._worker import open_files
@@ -23,7 +24,8 @@ def _before_fork() -> None:
     global _descriptor, _inode
     if not _is_open() and not is_a_child:
         with contextlib.suppress(OSError):
-            _descriptor = os.memfd_create("tenure-writes")
+            with tempfile.TemporaryFile(dir="/dev/shm") as file:
+                _descriptor = os.dup(file.fileno())
             _inode = os.fstat(_descriptor).st_ino
             fcntl.fcntl(_descriptor, fcntl.F_SETFL, os.O_APPEND)
             open_files.ignore(_descriptor)
