@@ -783,7 +783,7 @@ def test_control_dawn_12_a_name_whose_file_was_found_lost_stays_lost(nodes, nigh
     check_lost_database(night, is_killed_again=False)
 
 
-def check_overlap(night, handler):
+def check_overlap(night, handler, call="subprocess.run(script, shell=True, check=True)"):
     night.write(f"import atexit, time\ndef use(): pass\n{handler}", "client.py")
     night.write(f"""{START}
 import client
@@ -792,7 +792,7 @@ def export():
     client.use()
     rows = OUT / "rows"
     script = f": > {{rows}}; for it in $(seq 60); do echo {{os.getpid()}} >> {{rows}}; sleep 0.1; done"
-    subprocess.run(script, shell=True, check=True)
+    {call}
 init()
 if not tenure.get_runtime_context().resumed:
     tenure.get([tenure.remote(lambda: client.use() or time.sleep(0.5)).remote() for _ in range(4)])
@@ -808,6 +808,10 @@ tenure.get(tenure.checkpoint("rows", export.remote))
 
 def test_dawn_13_a_relaunch_does_not_run_beside_the_old_launchs_command(nodes, night):
     check_overlap(night, "@atexit.register\ndef send_metrics(): time.sleep(5)")
+
+
+def test_a_relaunch_does_not_run_beside_an_old_call_of_system(nodes, night):
+    check_overlap(night, "@atexit.register\ndef send_metrics(): pass", "os.system(script)")
 
 
 def test_control_dawn_13_a_relaunch_does_not_run_beside_the_old_launchs_command(nodes, night):
@@ -877,55 +881,4 @@ def test_control_dawn_21_a_task_whose_draft_was_removed_does_not_succeed_with_th
     check_removed_draft(script, tmp_path, has_old_file=False)
 
 
-OPEN_CASES = {
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_1_a_cached_property]": "dawn-1",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_1_a_cached_writer_that_counts_its_rows]": "dawn-1",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_1_a_dict_of_open_files]": "dawn-1",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_6_a_native_stream_in_a_cache]": "dawn-6",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_6_a_native_stream_of_a_per_worker_object]": "dawn-6",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_7_a_pipe_to_gzip]": "dawn-7",
-    "test_a_job_with_no_fault_has_the_rows_of_all_its_tasks[dawn_7_a_process_that_is_no_daemon]": "dawn-7",
-    "test_dawn_1_an_executor_has_the_rows_of_all_its_calls": "dawn-1",
-    "test_a_job_that_lost_its_nodes_has_all_its_rows_or_fails[dawn_14_a_tar_stream]": "dawn-14",
-    "test_a_job_that_lost_its_nodes_has_all_its_rows_or_fails[dawn_7_a_call_in_a_process_pool]": "dawn-7",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_10_a_mapped_input]": "dawn-10",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_10_an_input_ends_in_py]": "dawn-10",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_10_an_input_is_behind_a_link]": "dawn-10",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_10_an_input_is_read_after_chdir]": "dawn-10",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_11_an_unsaved_name_writes_the_shared_file_first]": "dawn-11",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_15_a_named_task_makes_the_folder]": "dawn-15",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_16_a_plain_task_stands_between_writer_and_reader]": "dawn-16",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_17_the_script_copies_a_fixed_output_with_a_command]": "dawn-17",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_17_the_script_moves_a_fixed_output]": "dawn-17",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_18_the_script_enters_the_days_folder_before_init]": "dawn-18",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_19_the_script_adds_a_last_line]": "dawn-19",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_2_a_plain_task_prepares_the_folder]": "dawn-2",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_2_a_plain_task_writes_the_header]": "dawn-2",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_2_an_actor_prepares_the_folder]": "dawn-2",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_3_the_script_clears_its_output]": "dawn-3",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_3_the_script_delivers_the_merged_file]": "dawn-3",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_4_a_worker_keeps_its_connection_open]": "dawn-4",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_4_a_worker_keeps_its_file_open]": "dawn-4",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_5_an_executor]": "dawn-5",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_5_an_executor_reads_an_input]": "dawn-5",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_5_joblib]": "dawn-5",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_5_threads_submit_the_tasks]": "dawn-5",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_a_command_has_a_cwd]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_a_commands_path_has_a_space]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_a_hard_link]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_a_process_pool_in_the_task]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_a_renamed_folder]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_an_exit_handler]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_8_the_output_is_behind_a_link]": "dawn-8",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_9_a_template_database]": "dawn-9",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_9_a_template_grid]": "dawn-9",
-    "test_dawn_3_a_submitted_scripts_last_launch_has_the_merged_rows": "dawn-3",
-    "test_dawn_12_a_name_whose_file_was_found_lost_stays_lost": "dawn-12",
-    "test_dawn_13_a_relaunch_does_not_run_beside_the_old_launchs_command": "dawn-13",
-    "test_dawn_20_the_drivers_exit_handler_spares_a_workers_file": "dawn-20",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_15_a_named_task_makes_the_folder]": "FileNotFoundError",
-    "test_a_relaunch_ends_as_an_unbroken_run_does[dawn_17_the_script_moves_a_fixed_output]": "FileNotFoundError",
-}
+OPEN_CASES = {"test_a_relaunch_does_not_run_beside_an_old_call_of_system": "dawn-13"}

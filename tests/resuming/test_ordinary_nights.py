@@ -294,13 +294,10 @@ print([name(f"shock {it}", shocked, base, it) for it in (0, 1)], trace.count("sq
 OPEN_CASES = {
     f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
     for case, bug in [
-        ("the_script_drops_one_table_of_two", "nights-51"),
-        ("the_script_deletes_rows_in_a_write_ahead_log", "nights-51"),
         ("a_function_logs_a_request_to_a_report", "resume-52"),
         ("a_task_only_reads_a_named_actor", "resume-55"),
         ("a_command_reads_an_input_that_it_does_not_name", "nights-52"),
         ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
-        ("a_function_inserts_rows", "nights-54"),
         ("the_script_has_a_temporary_folder", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
     ]
