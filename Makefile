@@ -10,6 +10,9 @@ ZIG_VERSION := 0.17.1
 
 OTHER_PYTHONS ?= 3.12 3.13 3.14
 FIND_PYTHON := $(PYTHON) -P tests/support/pythons.py
+# These tests also run on the libraries of late 2023, which have no wheels for a later Python than 3.11.
+OLDER_LOCK := requirements-older.txt
+OLDER_TESTS = $(shell grep -v '^\#' tests/runner/older_libraries.txt)
 FOUND_PYTHONS = $(foreach it,$(OTHER_PYTHONS),$(if $(shell $(FIND_PYTHON) $(it)),$(it)))
 
 SUBJECT ?= api
@@ -46,7 +49,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 .NOTPARALLEL:
 .PHONY: help build-tools tools build install wheel demo test quick quick-install quick-core quick-python durations \
 	lint lint-rust lint-python rustfmt clippy clippy-fuzz rust-components planted ruff ruff-format ruff-check mypy stubtest \
-	test-rust test-sim test-python test-own-process test-alone test-versions test-acceptance test-scenarios test-chaos-once \
+	test-rust test-sim test-python test-own-process test-alone test-versions test-older tools-older test-acceptance test-scenarios test-chaos-once \
 	test-failed test-whole test-marks test-lengthy test-saturation test-soak test-slurm test-pods test-chaos test-audit test-solvers test-promises test-sim-long model-check \
 	fuzz fuzz-core pin-protocol format lock clean
 
@@ -103,6 +106,11 @@ test-python-%: build tools-%
 	$(VENV)/python$*/bin/$(PIP_COMMAND) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
 	$(VENV)/python$*/bin/pytest $(QUEUE) $(REPORT) $(call sample,all) -m "$(SHARED) and by_version" \
 		--numprocesses=$(call workers,8) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
+
+test-older: build tools-older ## Tests of values and state, on the libraries in requirements-older.txt
+	$(VENV)/older/bin/$(PIP_COMMAND) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
+	$(VENV)/older/bin/pytest $(QUEUE) $(REPORT) -m "$(SHARED) and not own_process" \
+		--numprocesses=$(call workers,4) $(OLDER_TESTS)
 
 test-acceptance: test-scenarios test-chaos-once ## The 34 fault scenarios, and one short chaos run (needs root)
 
@@ -245,7 +253,7 @@ quick-python: quick-install tools
 
 # pip would compile on one core, and the packages' own tests too. Some packages have files that do not compile.
 define install_lock
-$(1)/bin/$(PIP_COMMAND) install --no-deps --no-compile --requirement $(LOCK)
+$(1)/bin/$(PIP_COMMAND) install --no-deps --no-compile --requirement $(or $(2),$(LOCK))
 $(1)/bin/python -W ignore -m compileall -qq -j $(call workers,8) -x '/tests/' $(1)/lib || true
 endef
 
@@ -259,6 +267,10 @@ endef
 build-tools: $(VENV)/.build-tools
 tools: $(VENV)/.tools
 build: $(VENV)/.wheel
+
+tools-older: build-tools
+	$$($(FIND_PYTHON) 3.11) -m venv $(VENV)/older
+	$(call install_lock,$(VENV)/older,$(OLDER_LOCK))
 
 tools-%: build-tools
 	$$($(FIND_PYTHON) $*) -m venv $(VENV)/python$*

@@ -23,6 +23,7 @@ def everything(versions: list[str], cores: list[int]) -> list[Stage]:
         Stage("tools", needs=["build-tools"]),
         Stage("install", needs=["build"], after=["tools"]),
         *(Stage(f"tools-{it}", needs=["build-tools"]) for it in versions),
+        Stage("tools-older", needs=["build-tools"]),
         Stage("lint-rust", needs=["build-tools"], niceness=19),
         Stage("lint-python", needs=["install", "tools"], niceness=10),
         Stage("test-rust", needs=["build-tools"], niceness=5),
@@ -33,6 +34,7 @@ def everything(versions: list[str], cores: list[int]) -> list[Stage]:
         Stage("test-python", needs=installed),
         Stage("test-own-process", needs=installed),
         *(Stage(f"test-python-{it}", needs=["build", f"tools-{it}"]) for it in versions),
+        Stage("test-older", needs=["build", "tools-older"]),
     ]
     # These measure promised time limits. They mostly wait, so they run beside the queue, which leaves cores idle for
     # them. A compiler would take those cores.
