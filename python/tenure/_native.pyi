@@ -195,6 +195,7 @@ def report_clearings(on_clear: Callable[[Any], object]) -> None: ...
 def observe_cache(
     cached: object,
     function: object,
+    on_miss: Callable[[tuple[Any, ...], dict[str, Any] | None], object],
     on_result: Callable[[Any], object],
     inputs: Signs,
     on_change: Callable[[], object],

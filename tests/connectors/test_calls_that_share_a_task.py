@@ -695,13 +695,8 @@ def test_control_plugs_19_only_tasks_or_only_graphs(answer, way, has_made_a_task
 
 
 OPEN_CASES = {
-    "test_plugs_3_a_change_to_a_global_with_a_serializer_ends_with_its_call[tasks-shocks0]": "plugs-3",
     "test_plugs_14_an_async_generators_timeout_holds_after_a_yield": "plugs-14",
-    "test_plugs_15_a_value_goes_through_its_serializer_once[array-put]": "plugs-15",
-    "test_plugs_15_a_value_goes_through_its_serializer_once[array-result]": "plugs-15",
-    "test_plugs_15_a_value_goes_through_its_serializer_once[frame-global]": "plugs-15",
     "test_plugs_15_a_value_goes_through_its_serializer_once[frame-item]": "plugs-15",
-    "test_plugs_16_a_modules_variable_travels_by_its_serializer": "plugs-16",
     "test_plugs_17_an_items_base_exception_spares_the_others": "plugs-17",
     "test_plugs_18_an_executor_follows_changes_to_code_and_to_an_enums_value": "plugs-18",
     "test_plugs_19_each_graph_has_the_script_as_it_is_at_compute[attribute]": "plugs-19",

@@ -13,6 +13,7 @@ import support
 SOURCES = Path(support.__path__[0]) / "fork_oracle"
 CALL_COUNTS = {
     "tasks": 150,
+    "tasks_with_caches": 150,
     "batches": 40,
     "per_worker_objects": 60,
     "actors": 80,
@@ -30,6 +31,8 @@ PLACES = "script", "module"
 
 def compare_with_forks(folder, place, interface, seed, count):
     steps, program = ((SOURCES / name).read_text() for name in ("steps.py", "program.py"))
+    if interface == "tasks_with_caches":
+        steps += (SOURCES / "cached_steps.py").read_text()
     if place == "module":
         (folder / "steps.py").write_text(steps)
         steps = "from steps import *\n"

@@ -664,10 +664,6 @@ def test_control_a_head_shows_its_first_certificate_for_metrics(site_ca, tmp_pat
 
 
 OPEN_CASES = {
-    "test_new_names_of_a_dtypes_fields_end_with_their_task[module]": "stacks-4",
-    "test_new_names_of_a_dtypes_fields_end_with_their_task[script]": "stacks-4",
-    "test_a_task_has_the_names_that_its_caller_gave_to_a_dtypes_fields": "stacks-4",
-    "test_a_module_may_have_a_smoothing_spline": "stacks-12",
     "test_the_chart_makes_only_the_pools_that_the_values_name": "stacks-16",
     "test_the_main_pool_may_have_idle_exit_instead_of_replicas": "stacks-16",
     "test_a_chain_may_still_have_the_expired_copy_of_a_renewed_intermediate": "stacks-5",
@@ -681,7 +677,6 @@ OPEN_CASES = {
 }
 
 EXPECTED_ERRORS = {
-    "test_a_module_may_have_a_smoothing_spline": "StateError",
     "test_the_main_pool_may_have_idle_exit_instead_of_replicas": "either replicas or idleExit",
     "test_a_chain_may_still_have_the_expired_copy_of_a_renewed_intermediate": "certificate has expired",
     "test_a_job_outlives_the_old_copy_of_a_renewed_intermediate": "certificate has expired",

@@ -664,36 +664,6 @@ def test_control_18_bumping_a_frame(run, tmp_path):
 
 
 OPEN_CASES = {
-    "test_1_a_cached_function_that_the_driver_has_run_does_not_empty_the_report[function]": "pricer-1",
-    "test_1_a_cached_function_that_the_driver_has_run_does_not_empty_the_report[logger]": "pricer-1",
-    "test_1_a_cached_function_that_the_driver_has_run_does_not_empty_the_report[property]": "pricer-1",
-    "test_3_results_that_follow_a_cached_draw_outlive_their_node[seeded]": "pricer-3",
-    "test_3_results_that_follow_a_cached_draw_outlive_their_node[unseeded]": "pricer-3",
-    "test_3_all_tasks_have_one_cached_table_of_shocks": "pricer-3",
-    "test_4_a_market_that_relinks_only_for_another_rate_prices_with_that_rate[cached]": "pricer-4",
-    "test_4_a_market_that_relinks_only_for_another_rate_prices_with_that_rate[per worker]": "pricer-4",
-    "test_6_tasks_follow_the_drivers_clearing[of a property]": "pricer-6",
-    "test_7_a_modules_cached_number_is_compared_before_the_task_clears_it": "pricer-7",
-    "test_8_bumping_a_global_curve_moves_the_argument_that_holds_it[module]": "pricer-8",
-    "test_8_bumping_a_global_curve_moves_the_argument_that_holds_it[script]": "pricer-8",
-    "test_9_scenarios_that_a_counter_numbers_do_not_share_an_entry": "pricer-9",
-    "test_10_a_pools_calls_share_what_forks_share[array]": "pricer-10",
-    "test_10_a_pools_calls_share_what_forks_share[lock]": "pricer-10",
-    "test_10_a_pools_calls_share_what_forks_share[temporary file]": "pricer-10",
-    "test_11_calls_that_each_follow_the_same_seed_draw_alike": "pricer-11",
-    "test_12_a_task_has_its_callers_option[formatter-driver]": "pricer-12",
-    "test_12_a_task_has_its_callers_option[formatter-task]": "pricer-12",
-    "test_12_a_task_has_its_callers_option[max_columns-driver]": "pricer-12",
-    "test_12_a_task_has_its_callers_option[max_columns-task]": "pricer-12",
-    "test_13_a_tasks_change_to_a_frames_types_ends_with_it[index]": "pricer-13",
-    "test_13_a_tasks_change_to_a_frames_types_ends_with_it[strings]": "pricer-13",
     "test_14_a_caller_may_have_used_a_cached_quantlib_curve": "pricer-14",
-    "test_15_a_model_of_pydantic_may_have_a_private_attribute": "pricer-15",
     "test_16_a_small_frame_from_get_may_be_edited": "pricer-16",
-    "test_17_tasks_that_raise_the_same_state_error_share_workers": "pricer-17",
-    "test_18_bumping_a_modules_small_series_costs_no_worker": "pricer-18",
-}
-
-EXPECTED_ERRORS = {
-    "test_3_results_that_follow_a_cached_draw_outlive_their_node": "NondeterministicTaskError",
 }

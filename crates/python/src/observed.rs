@@ -1,5 +1,5 @@
 //! Shows Python each result that a function under `functools.lru_cache` computes, before its caller can change it.
-//! Before each look-up it also checks that what the function reads has not changed.
+//! It also shows the start and the end of each miss. Before each look-up it also checks that what the function reads has not changed.
 //!
 //! A wrapper in Python would halve the depth to which a cached function can recurse, and would show in tracebacks.
 #![allow(unsafe_code)]
@@ -7,7 +7,7 @@
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use pyo3::{PyTraverseError, PyVisit, ffi};
+use pyo3::{PyTraverseError, PyVisit, ffi, intern};
 
 use crate::signs::Signs;
 
@@ -22,6 +22,7 @@ const FUNCTION_AT: usize = 11;
 #[pyclass(module = "tenure._native", frozen)]
 struct Observed {
     function: Py<PyAny>,
+    on_miss: Py<PyAny>,
     on_result: Py<PyAny>,
     look_up: LookUp,
     inputs: Py<Signs>,
@@ -38,7 +39,7 @@ impl Observed {
     ) -> PyResult<Bound<'py, PyAny>> {
         // SAFETY: Python has counted this call towards its recursion limit, and the count is put back below.
         unsafe { ffi::Py_LeaveRecursiveCall() };
-        let result = self.function.bind(args.py()).call(args, kwargs);
+        let result = self.fill(args, kwargs);
         // SAFETY: the GIL is held.
         if unsafe { ffi::Py_EnterRecursiveCall(c"".as_ptr()) } != 0 {
             return Err(PyErr::fetch(args.py()));
@@ -50,9 +51,28 @@ impl Observed {
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         visit.call(&self.function)?;
+        visit.call(&self.on_miss)?;
         visit.call(&self.inputs)?;
         visit.call(&self.on_change)?;
         visit.call(&self.on_result)
+    }
+}
+
+impl Observed {
+    fn fill<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        kwargs: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = args.py();
+        let fill = self.on_miss.bind(py).call1((args, kwargs))?;
+        let result = self.function.bind(py).call(args, kwargs);
+        match &result {
+            _ if fill.is_none() => {}
+            Ok(value) => drop(fill.call_method1(intern!(py, "end"), (value,))?),
+            Err(error) => drop(fill.call_method1(intern!(py, "fail"), (error.value(py),))?),
+        }
+        result
     }
 }
 
@@ -77,10 +97,13 @@ unsafe extern "C" fn check_and_look_up(
 }
 
 /// Has a cached function call `on_result` after each miss, and `on_change` before a look-up at which `inputs` do not hold.
+///
+/// `on_miss` is given the arguments first. It may return an object whose `end` gets the result, or whose `fail` the error.
 #[pyfunction]
 pub fn observe_cache(
     cached: &Bound<'_, PyAny>,
     function: Py<PyAny>,
+    on_miss: Py<PyAny>,
     on_result: Py<PyAny>,
     inputs: Py<Signs>,
     on_change: Py<PyAny>,
@@ -97,7 +120,8 @@ pub fn observe_cache(
             return Err(PyTypeError::new_err("This is not an lru_cache with the layout that tenure knows."));
         }
         let look_up = fields.add(LOOK_UP_AT).cast::<LookUp>();
-        let observed = Py::new(py, Observed { function, on_result, look_up: *look_up, inputs, on_change })?;
+        let observed =
+            Py::new(py, Observed { function, on_miss, on_result, look_up: *look_up, inputs, on_change })?;
         (*fields.add(FUNCTION_AT), *look_up) = (observed.into_ptr(), check_and_look_up);
         ffi::Py_DECREF(address);
     }

@@ -13,6 +13,7 @@ from tenure._functions.sending import Sending
 from tenure._native import Client, MethodTemplate, ObjectRef, Shortcuts, Signs, Template
 from tenure._script_globals import puts
 from tenure._script_globals.manifest import Brought, Manifest
+from tenure._state import serializers
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 
@@ -51,6 +52,7 @@ def add_for_a_task(
 def add_for_a_method(shortcuts: Shortcuts, template: MethodTemplate, call: Call) -> None:
     signs, records = _common_signs()
     sender.note_signs(signs)
+    signs.add_length(serializers.for_actors, 0)
     if (code := sender.current) is not None:
         code.note_call()
     if (handles := _hashes_in(call)) and puts.are_records_kept():

@@ -6,7 +6,7 @@ The only item that is repeated is one that may have found a stale entry in a cac
 
 from tenure._inspection import refusal
 from tenure._native import Signs
-from tenure._state import call_record, draws
+from tenure._state import call_record, draws, unshared
 from tenure._state.surroundings import leftovers
 
 
@@ -48,6 +48,7 @@ class Isolation:
                 leftovers.check_caches()
                 refusal.raise_if_refused()
             if changes:
+                unshared.confirm(changes)
                 draws.confirm(changes, leftovers.functions)
         finally:
             self.may_go_on = leftovers.end_item()

@@ -1,13 +1,13 @@
 """A worker's verdict that it cannot give a task its caller's state, and the `StateError` that says so.
 
-**The verdict stands even if the task catches the error**, and the worker takes no other task after it. One
+**The verdict stands even if the task catches the error**, and the worker runs no other task after it. One
 that has run other tasks hands this one to a fresh worker, since the difference may be in a module that only
 they use.
 """
 
 import textwrap
 import traceback
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
@@ -42,17 +42,24 @@ _others: dict[str, tuple[str, ...]] = {}
 
 _must_report = False
 
+has_a_generator: Callable[[str], bool] = lambda _: False  # noqa: E731
+"""It is given a variable's name. To send that would give every task the same random numbers."""
+
 has_begun_a_task = False
 """A process that has not, such as a driver, has no verdict to give."""
 
 
-def note(differences: Iterable["Difference"], circumstances: Circumstances | None = None) -> None:
+def note(
+    differences: Iterable["Difference"], circumstances: Circumstances | None = None, *, spoils: bool = True
+) -> None:
+    """Without `spoils` the worker stays, so that it can refuse the same function's other calls."""
     for each in differences:
         finding = _Finding(each.how, can_be_sent=each.kind not in ("cache", "unreadable"))
         finding = finding if circumstances is None else _explained(each.name, finding, circumstances)
         if sightings.folder is None:
             _findings[each.name] = finding
-            spoil()
+            if spoils:
+                spoil()
         elif each.kind == "unreadable":
             sightings.record("unreadable", each.name, finding.how)
         else:
@@ -95,6 +102,10 @@ def spoil() -> None:
 def spoil_if_replaceable() -> None:
     if not _must_report:
         spoil()
+
+
+def has_differences() -> bool:
+    return bool(_findings)
 
 
 def raise_if_refused() -> None:
@@ -170,12 +181,13 @@ def _differences() -> str:
     lines = [f"A worker's own import does not give the caller's {listed}.", ""]
     lines += (f"  {name} {_findings[name].how}." for name in names)
     subject = "each" if names[1:] else "it"
-    lines += ["", f"Say what {subject} is, with one of these lines before the call:", ""]
+    lines += ["", "`tenure adopt --write SCRIPT` finds and writes the lines that a program needs."]
+    lines += [f"Or say what {subject} is, with one of these lines before the call:", ""]
     lines += [
         "  # A function fills it, or sets up a library. Call that function like this, and workers will too."
     ]
     lines += ["  tenure.setup(function, *args)", ""]
-    if sendable := [it for it in names if _findings[it].can_be_sent]:
+    if sendable := [it for it in names if _findings[it].can_be_sent and not has_a_generator(it)]:
         lines += ["  # It is data that the program changes, and tasks need it as it is at each call."]
         lines += [_call("send", sendable), ""]
     lines += [
@@ -185,9 +197,7 @@ def _differences() -> str:
     lines += [
         "Try setup first, since only that choice is checked. Choose local only if a task is right with what a"
     ]
-    lines += [
-        "fresh import gives. `tenure adopt SCRIPT` finds all the lines that a program needs in one run."
-    ]
+    lines += ["fresh import gives."]
     return "\n".join(lines)
 
 

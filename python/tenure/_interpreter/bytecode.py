@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 _WRITES_TO_A_PART = ("DELETE_ATTR", "DELETE_SUBSCR", "STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")
+_DELETE_ATTR = dis.opmap["DELETE_ATTR"]
 
 
 def with_inner(code: CodeType) -> Iterator[CodeType]:
@@ -67,6 +68,23 @@ def globals_handed_on_by(code: CodeType) -> frozenset[str]:
 def assigns_attribute(code: CodeType, name: str) -> bool:
     steps = dis.get_instructions(code) if name in code.co_names else ()
     return any(it.opname == "STORE_ATTR" and it.argval == name for it in steps)
+
+
+@functools.lru_cache(maxsize=4096)
+def attributes_dropped_by(code: CodeType) -> frozenset[str] | None:
+    """Those that it may remove from an object, apart from its inner code. `None` stands for any."""
+    if (
+        not {"__dict__", "vars", "delattr"}.intersection(code.co_names)
+        and _DELETE_ATTR not in code.co_code[::2]
+    ):
+        return frozenset()
+    steps = [*dis.get_instructions(code)]
+    deleted = frozenset(it.argval for it in steps if it.opname == "DELETE_ATTR")
+    removes = any(it.opname == "DELETE_SUBSCR" or it.argval in ("pop", "clear") for it in steps)
+    if "delattr" not in code.co_names and not (removes and {"__dict__", "vars"}.intersection(code.co_names)):
+        return deleted
+    constants = (it for each in code.co_consts for it in (each if type(each) is tuple else [each]))
+    return deleted.union(it for it in constants if type(it) is str and it.isidentifier()) or None
 
 
 @functools.lru_cache(maxsize=4096)

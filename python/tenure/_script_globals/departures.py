@@ -204,13 +204,17 @@ class Departure:
                 self.namespace.get(it) for it in self.mentioned if isinstance(it, str) and it not in omitted
             ]
             self._stand_ins += module_parts.steps_for(
-                value, [*self._kinds, *self._functions], sent, is_argument=self._brought is not None
+                value,
+                [*self._kinds, *self._functions],
+                sent,
+                None if self._brought is None else [*self._brought.code],
             )
         return bool(self._stand_ins)
 
     def finds_shared_parts(self, value: object) -> bool:
         """The same for the script's variables."""
-        if not self._functions and not self._unpacked:
+        of_the_function = self._held_of_the_function(value)
+        if not self._functions and not self._unpacked and not of_the_function:
             return False
         own: list[Variable] = [*(it for it in self.mentioned if isinstance(it, str)), *self._unpacked]
         if self._unpacked:  # The collector does not see the cells of an array.
@@ -224,6 +228,7 @@ class Departure:
             for name in omitted:
                 shared = {key: sent[key] for key in brought.parts[str(name)].intersection(sent)}
                 parts_of |= {name: shared} if shared else {}
+        parts_of = of_the_function | parts_of
         kept = self._kept_by_closures(value)
         # An actor's call brings no variable apart from its arguments.
         if self._manifest is None and not self._is_result and (manifest.of_actors or scripts.current):
@@ -261,6 +266,19 @@ class Departure:
                 self._manifest.versions.update(versions.of(sharers, self.namespace))
         self._time_of_parts = self._now()
         return True
+
+    def _held_of_the_function(self, value: object) -> dict[Variable, reach.Objects]:
+        """An argument's parts of the globals that the task's function mentions, and may change."""
+        if self._brought is None or not any(map(reach.is_jobs, self._kinds)):
+            return {}
+        wanted = {name: it for name, it in self._brought.parts.items() if it and name not in self.mentioned}
+        met = shared_parts.data_among([value], [*wanted.values()]) if wanted else {}
+        found = (
+            (name, shared_parts.held_by_instances(value, ids))
+            for name, ids in wanted.items()
+            if not ids.isdisjoint(met) and not variables.is_exempt(variables.name_of(name))
+        )
+        return {name: it for name, it in found if shared_parts.with_identity(it)}
 
     def _paths_in(self, variable: Variable) -> shared_parts.Paths:
         if self._brought is not None and isinstance(variable, str) and variable in self._brought.names:

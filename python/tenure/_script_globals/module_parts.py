@@ -1,7 +1,8 @@
 """The objects that a value shares with the variables of the job's modules, as after `self.fx = market.FX`.
 
 **A value that holds a part of a variable which its own code mentions holds the task's own**, as with the
-script's variables. A stored value whose part has changed since raises if its methods use that variable.
+script's variables. So does an instance in an argument, if the task's function mentions the variable. A stored
+value whose part has changed since raises if its methods use that variable.
 """
 
 import functools
@@ -53,12 +54,13 @@ _known_at: tuple[object, int] = None, -1
 
 
 def steps_for(
-    value: object, definitions: list[Any], held_by_code: list[object], *, is_argument: bool
+    value: object, definitions: list[Any], held_by_code: list[object], of_the_call: list[Any] | None
 ) -> list[tuple[object, Loads]]:
     """Each object for which a reader may take its module's own, with the step that chooses.
 
     `definitions` are the value's classes and functions, and `held_by_code` the script's globals that it has.
-    An argument is loaded only with the modules of its call, so its parts need not be compared.
+    `of_the_call` has the task's own code if the value is an argument. That is loaded only with the modules
+    of its call, so its parts need not be compared.
     """
     global _known_at
     if _known_at[1] != modules.version and classes.running is not None:  # A worker takes few snapshots.
@@ -68,20 +70,27 @@ def steps_for(
         _indexes.clear()
         _mentions.clear()
     mentions = _joined(map(_mentions_of, definitions)) if references.homes() else {}
-    if not mentions:
+    has_instances = references.homes() and any(
+        type(it) is not FunctionType and reach.is_jobs(it) for it in definitions
+    )
+    by_the_call = _joined(map(_mentions_of, of_the_call or ())).keys() - mentions if has_instances else set()
+    if not (mentions := dict.fromkeys(by_the_call, False) | mentions):
         return []
     roots, has_closures = [value, *held_by_code], FunctionType in map(type, definitions)
     walk = shared_parts.objects_of if has_closures else shared_parts.data_in
-    places = sorted(mentions, key=lambda it: (mentions[it], it))
+    places = sorted(mentions, key=lambda it: (it not in by_the_call, mentions[it], it))
     indexes = {it: _index_of(it) for it in places if not declarations.is_local(".".join(it))}
     ids = [it.ids for it in indexes.values()]
     is_quick = len(ids) <= _MOST_SEARCHED_VARIABLES and not has_closures
     owners = _owners_of(shared_parts.data_among(roots, ids) if is_quick else walk(roots), indexes)
+    for place in by_the_call.intersection(owners.values()):
+        held = shared_parts.held_by_instances(value, indexes[place].ids)
+        owners = {key: it for key, it in owners.items() if it != place or key in held}
     outermost = [it for key, it in walk(roots, owners).items() if key in owners] if owners else []
     steps = []
     for part, place in ((it, owners[id(it)]) for it in outermost):
         if (path := _index_of(place).paths.to(part)) is not None and _leads_to(part, place, path):
-            digest = None if is_argument else _digest_of(part)
+            digest = None if of_the_call is not None else _digest_of(part)
             steps.append((part, Loads(join, part, Uncompared((place, path, digest, mentions[place])))))
     return steps
 

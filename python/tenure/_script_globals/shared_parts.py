@@ -75,6 +75,16 @@ def data_among(values: Iterable[object], ids: list[frozenset[int]]) -> reach.Obj
     return _native.objects_in(values, None, _OpenClasses(), (ids, array))
 
 
+def held_by_instances(value: object, ids: frozenset[int]) -> reach.Objects:
+    """The objects with these `id`s that an instance of the job's classes holds, as a bond holds its curve.
+
+    An argument that is itself among them is a copy, and so its parts are not counted.
+    """
+    outside = (it for key, it in data_in([value], ids).items() if key not in ids)
+    held = data_in(it for it in outside if reach.is_jobs(type(it)) and not reach.is_code(type(it)))
+    return {key: held[key] for key in ids.intersection(held)}
+
+
 def with_identity(objects: reach.Objects) -> reach.Objects:
     """Those that a copy could not stand in for. A program may test even a frozen instance with `is`."""
     kinds = {it for it in set(map(type, objects.values())) if reach.is_jobs(it)}

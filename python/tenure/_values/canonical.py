@@ -10,6 +10,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from tenure._inspection.digests.libraries import contents_of_spline
 from tenure._native import hash_pieces
 
 Form = Callable[[Any], object]
@@ -283,14 +284,6 @@ def _kd_tree(tree: Any) -> object:
     return tree.data, tree.indices, tree.leafsize, tree.boxsize, tree.size
 
 
-def _fitpack_spline(spline: Any) -> object:
-    """FITPACK's arrays are longer than what it writes into them, and the last two are scratch space."""
-    x, y, weights, start, end, degree, smoothing, *_ = spline._data
-    fit = spline.get_knots(), spline.get_coeffs(), spline.get_residual()
-    others = {name: value for name, value in vars(spline).items() if name not in ("_data", "_eval_args")}
-    return x, y, weights, start, end, degree, smoothing, fit, others
-
-
 # scikit-learn
 
 
@@ -340,7 +333,7 @@ _FORMS: dict[str, Form] = {
     "polars.Series": _polars_series,
     "pyarrow.Array": _arrow_array,
     "pyarrow.ChunkedArray": _arrow_array,
-    "scipy.UnivariateSpline": _fitpack_spline,
+    "scipy.UnivariateSpline": contents_of_spline,
     "scipy.cKDTree": _kd_tree,
     "sklearn._VectorizerMixin": _text_vectorizer,
 }

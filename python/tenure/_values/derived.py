@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 
 from tenure import _native
 from tenure._inspection import declarations, digests, modules
+from tenure._inspection.digests.libraries import edit_columns, edited_columns
 from tenure._inspection.reach import PICKLING_METHODS, is_jobs, module_name_of, package_of
 from tenure._interpreter.reducers import REGISTERED
 from tenure._values.builtin_values import VIEWS
@@ -91,7 +92,17 @@ def reduce(obj: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
         return reduced  # It may be found by its name, as a logger is.
     if make is kind and package_of(base) in sys.stdlib_module_names:
         make, arguments = _make_value, (kind, base, arguments)
-    if not (lost := _lost_by(obj, base, state)):
+    lost, columns = _lost_by(obj, base, state), edited_columns(obj) if _is_frame(base) else {}
+    if columns:
+        return (
+            make,
+            arguments,
+            ((state, _sorted_out(kind, lost, can_travel)), columns),
+            None,
+            None,
+            _set_frame,
+        )
+    if not lost:
         return make, arguments, state
     return make, arguments, (state, _sorted_out(kind, lost, can_travel)), None, None, _set_state
 
@@ -283,6 +294,11 @@ def _cannot_add(kind: type, why: str) -> StateError:
 def _set_state(obj: Any, whole: tuple[Any, _Attributes]) -> None:
     set_state(obj, whole[0])
     _restore(obj, whole[1])
+
+
+def _set_frame(frame: Any, whole: tuple[Any, dict[object, Any]]) -> None:
+    _set_state(frame, whole[0])
+    edit_columns(frame, whole[1])
 
 
 def set_state(obj: Any, state: Any) -> None:

@@ -27,7 +27,7 @@ def reduce_frame(frame: Any) -> Any:
 
 
 def reduce_series(series: Any) -> Any:
-    if not _leaves_of(series.dtype) <= _FLAT_TYPES:
+    if not hasattr(sys.modules["polars"], "CompatLevel") or not _leaves_of(series.dtype) <= _FLAT_TYPES:
         return None
     try:
         import pyarrow

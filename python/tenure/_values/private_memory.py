@@ -8,6 +8,7 @@ import sys
 from typing import Any
 
 from tenure._inspection import reach
+from tenure._inspection.digests.libraries import version_of_pandas
 from tenure._native import Buffer
 
 MARK = b"private"
@@ -29,6 +30,7 @@ _READ_ONLY_PACKAGES = {
     *sys.stdlib_module_names,
 }
 _WRITING_ARRAYS_OF_PANDAS = {"BooleanArray", "FloatingArray", "IntegerArray", "SparseArray"}
+_PANDAS_THAT_COPES = 2, 2
 
 
 def is_wanted_by(cls: type) -> bool:
@@ -49,5 +51,5 @@ def is_view_of_the_store(value: Any) -> bool:
 def _may_write(cls: type) -> bool:
     package = (module := str(getattr(cls, "__module__", "builtins"))).partition(".")[0]
     if package == "pandas":
-        return cls.__name__ in _WRITING_ARRAYS_OF_PANDAS
+        return cls.__name__ in _WRITING_ARRAYS_OF_PANDAS or version_of_pandas() < _PANDAS_THAT_COPES
     return package not in _READ_ONLY_PACKAGES and not reach.is_job_module(module)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from tenure._inspection import digests, reach
-from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.digests.libraries import Memory, are_columns_views
 from tenure._inspection.mapped_files import bounds_of
 from tenure._values import pickling
 from tenure._values.pickling import MakePickler, Pickled, ValuePickler
@@ -54,7 +54,7 @@ def dump(
                 may_freeze = is_result and reach.objects_in(variables).keys().isdisjoint(map(id, arrays))
                 views |= among([value, *variables], arrays, may_freeze=may_freeze)
             else:
-                views |= among([value], arrays, is_apart=True) | among(variables, arrays)
+                views |= among([value], arrays, is_apart=True) | among(variables, arrays, enters_frames=True)
         if views and separate is not None:
             separate()
         return dump_with(value, make_with_views) if views else pickled
@@ -78,18 +78,32 @@ def dump_each(values: Sequence[object], make: MakePickler) -> Iterator[Pickled]:
 
 
 def among(
-    values: Iterable[object], arrays: list[Any], *, is_apart: bool = False, may_freeze: bool = False
+    values: Iterable[object],
+    arrays: list[Any],
+    *,
+    is_apart: bool = False,
+    may_freeze: bool = False,
+    enters_frames: bool = False,
 ) -> Slices:
     """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count.
 
     With `is_apart`, none becomes a view of an array that only the rest of the pickle has, such as a global.
     With `may_freeze`, views that would bring far more memory than they have become read-only copies.
+    With `enters_frames`, a frame's arrays count too, if this version of pandas writes to them in place.
     """
     if not _have_one_owner(arrays):
         return {}
     objects = reach.with_closures(reach.objects_in(values, (), _WithWrappers()).values())
+    if enters_frames and are_columns_views():
+        objects |= {id(it): it for each in [*objects.values()] for it in _arrays_of_frame(each)}
     arrays = [it for it in arrays if not is_apart or id(it) in objects]
     return _of(objects.values(), arrays, _overlap, may_freeze) if arrays else {}
+
+
+def _arrays_of_frame(value: Any) -> list[Any]:
+    pandas = sys.modules["pandas"]
+    blocks = value._mgr.blocks if issubclass(type(value), (pandas.DataFrame, pandas.Series)) else ()
+    return [getattr(it.values, "_ndarray", it.values) for it in blocks]
 
 
 class _WithWrappers(reach.OpenClasses):

@@ -4,8 +4,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from tenure._interpreter.reducers import SERIALIZERS
-from tenure._state import setup
-from tenure._values.pickling import ValuePickler
+from tenure._state import serializers
 
 T = TypeVar("T")
 
@@ -21,14 +20,14 @@ def register_serializer(
     for name, function in ("serializer", serializer), ("deserializer", deserializer):
         if not callable(function):
             raise TypeError(f"{name} must be a function, not {function!r}.")
-    setup(_register, cls, serializer, deserializer)
+    serializers.change(cls, serializers.Serializer(serializer, deserializer))
 
 
 def deregister_serializer(cls: type) -> None:
     """Undoes `register_serializer`. Values that have been sent already stay readable."""
     _check_class(cls)
     if cls in SERIALIZERS:
-        setup(_deregister, cls)
+        serializers.change(cls, None)
 
 
 def _check_class(cls: object) -> None:
@@ -36,13 +35,3 @@ def _check_class(cls: object) -> None:
         raise TypeError(f"A serializer is for a class, not for {cls!r}.")
     if cls.__module__ == "builtins":
         raise TypeError(f"The built-in class {cls.__name__} cannot have a serializer. Use a subclass.")
-
-
-def _register(cls: type[T], serializer: Callable[[T], Any], deserializer: Callable[[Any], T]) -> None:
-    SERIALIZERS[cls] = lambda value: (deserializer, (serializer(value),))
-    ValuePickler.library_reducers.pop(cls, None)
-
-
-def _deregister(cls: type) -> None:
-    SERIALIZERS.pop(cls, None)
-    ValuePickler.library_reducers.pop(cls, None)

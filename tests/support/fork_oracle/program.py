@@ -130,6 +130,34 @@ def tasks(oracle):
         )
 
 
+def tasks_with_caches(oracle):
+    """The driver fills no cache, so each fork computes every entry for itself."""
+    kinds = (
+        Reader,
+        Hike,
+        Shift,
+        Lazy,
+        Seeded,
+        Scaled,
+        Cleared,
+        Numbered,
+        Relinked,
+        Edited,
+        lambda: Bond(MARKET),
+    )
+    remotes = {function: tenure.remote(function) for function in (run_steps, bump_and_run)}
+    random.seed(oracle.draw.random())
+    while True:
+        oracle.change_sometimes() if oracle.draw.random() < 0.2 else None
+        function = oracle.draw.choice([*remotes])
+        steps = [kind() for kind in oracle.draw.choices(kinds, k=oracle.draw.randint(1, 3))]
+        yield (
+            describe(function, steps),
+            in_a_fork(function, *steps),
+            lambda: tenure.get(remotes[function].remote(*steps), timeout=TIMEOUT_S),
+        )
+
+
 def run_item(steps, *, function):
     return function(*steps)
 

@@ -150,7 +150,9 @@ impl Encoded {
         } else if let Ok(bytes) = value.cast_exact::<PyBytes>() {
             (Form::Bytes, Body::Bytes(bytes.clone().unbind()))
         } else {
-            as_array(value).map(|(form, buffer)| (form, Body::Array(buffer)))?
+            as_array(value)
+                .filter(|_| !has_serializer(value))
+                .map(|(form, buffer)| (form, Body::Array(buffer)))?
         };
         Some(Self::assemble(form, body, Vec::new(), Vec::new()))
     }
@@ -277,6 +279,13 @@ pub(super) fn as_array(value: &Bound<'_, PyAny>) -> Option<(Form<'static>, PyUnt
     let is_fortran = !buffer.is_c_contiguous();
     (!is_fortran || buffer.is_fortran_contiguous())
         .then(|| (Form::Array { dtype, shape: buffer.shape().into(), is_fortran }, buffer))
+}
+
+/// If that cannot be told, the value is left to the pickler, which asks again.
+fn has_serializer(value: &Bound<'_, PyAny>) -> bool {
+    static SERIALIZERS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let table = SERIALIZERS.import(value.py(), "tenure._interpreter.reducers", "SERIALIZERS");
+    table.and_then(|it| it.contains(value.get_type())).unwrap_or(true)
 }
 
 fn is_ndarray(class: &Bound<'_, PyType>) -> bool {

@@ -14,6 +14,7 @@ from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart
 from tenure._connectors.script.variables import DEFINITIONS, globals_of, is_by_value
 from tenure._inspection import modules
+from tenure._inspection.digests.libraries import copy_of_frame, has_registered_reducer
 from tenure._inspection.reach import ATOMS, module_name_of, package_of
 from tenure._interpreter import lazy_annotations, singletons
 from tenure._script_globals import keys
@@ -157,10 +158,12 @@ class PiecePickler(_HolderPickler):
     def reducer_override(self, obj: Any) -> Any:
         if (of_the_process := singletons.reduce(obj)) is not None:
             return of_the_process
+        if has_registered_reducer(type(obj)):
+            return super().reducer_override(obj)
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
             # Two frames may share arrays until either is written to, and loaded ones would not know that.
-            copy = obj.copy(deep=not has_shared_memory(obj))  # A deep copy would take a write to that.
+            copy = copy_of_frame(obj, deep=not has_shared_memory(obj))  # A deep one would take a write there.
             if type(copy) is not type(obj):  # Its class has no `_constructor` of its own.
                 object.__setattr__(copy, "__class__", type(obj))
                 copy.__finalize__(obj)

@@ -10,6 +10,7 @@ only make two equal values look different.
 - `footprints` and `probes`: how that check avoids reading arrays, frames and libraries' objects.
 - `variables` and `reader`: a module's variables, and a digest for each, from that graph.
 - `ledger` and `restoring`: what a task has changed in that graph, and how it is undone.
+- `commands`: what a task has done to an object that no ledger can read.
 - `slow_checks`: the warning that names a variable which slows every call.
 - `comparison` and `descriptions`: which variables differ between two processes, and how.
 - `properties`: assignments to the cached properties, which the digests leave out.
@@ -22,13 +23,14 @@ from tenure._inspection.digests.definitions import BOOKKEEPING
 from tenure._inspection.digests.reader import (
     Reader,
     are_signs_due,
-    digest_of,
     mutable_objects_in,
 )
+from tenure._inspection.digests.results import CallersEntry, digest_of
 from tenure._inspection.digests.scope import Scope
 
 __all__ = [
     "BOOKKEEPING",
+    "CallersEntry",
     "Difference",
     "ModuleDigest",
     "Reader",

@@ -47,6 +47,12 @@ OF_EACH_PROCESS = {
 }
 """The instances of these classes and their subclasses count as equal."""
 
+OF_ALL_FORKS = {
+    "multiprocessing.synchronize.SemLock": "lock of multiprocessing",
+    "tempfile._TemporaryFileWrapper": "temporary file",
+}
+"""Those of them that forked processes would share, each with what to call it."""
+
 IMMUTABLE = {
     *("__future__", "_operator", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
     *(
@@ -132,6 +138,7 @@ SKIPPED = {
     "pandas.core.groupby.grouper.Grouping": ("_cache",),
     "pandas.core.groupby.ops.BaseGrouper": ("_cache",),
     "pandas.tseries.holiday.AbstractHolidayCalendar": ("_cache",),
+    "pydantic.fields.ModelPrivateAttr": ("_default_factory_takes_validated_data",),
 }
 """The attributes that a copy lacks, or that merely using an object adds."""
 

@@ -9,6 +9,8 @@ Place = tuple[str, str]
 """A module, and the path of a variable or a class attribute in it."""
 CacheKey = tuple[str, int]
 """The variable that leads to a cache, and the cache's place in that variable."""
+KeyDigest = tuple[int, int]
+"""Of an entry's key: a quick checksum of its numbers and strings, and the digest of all that it leads to."""
 
 
 class Variable(NamedTuple):
@@ -27,7 +29,7 @@ class ModuleDigest(NamedTuple):
     """The other modules of the job that its variables refer to."""
     beside: frozenset[str]
     """The modules that were read with it. What it shares with any other is unknown."""
-    results: Mapping[CacheKey, Mapping[int, Variable]]
+    results: Mapping[CacheKey, Mapping[KeyDigest, Variable]]
     """Each result in its caches, by the digest of the key."""
 
     def updated(self, before: "ModuleDigest", after: "ModuleDigest") -> "ModuleDigest":

@@ -79,6 +79,8 @@ class Contents:
         """Whether it has met a handle or a view of the store."""
         self.has_met_finalizers = False
         """Whether it has met an object that acts as it is freed, as a file flushes its buffer."""
+        self.of_all_forks: dict[int, weakref.ref[Any]] = {}
+        """By `id`, the objects that it has met, and that forked processes would share."""
         self._layouts: dict[int, tuple[type, Layout]] = {}
         roots = sorted(scope.roots, key=len, reverse=True)
         self.encoder = Encoder(
@@ -199,6 +201,8 @@ class Contents:
             return [peek(kind, "__name__"), *libraries.values_of(value, layout.defining_attributes).values()]
         if layout.is_of_each_process:
             self.note_finalizer(value)
+            if layout.is_of_all_forks:
+                self.of_all_forks[id(value)] = weakref.ref(value)
             return ["of each process"]
         if issubclass(kind, str) and sql.applies_to(kind):
             return sql.parts_of_name(value)
@@ -267,10 +271,17 @@ class Contents:
         self.has_met_results |= package_of(kind) in ("pandas", "polars", "pyarrow", "torch")
         # A library's private attributes are its caches, unless its reducer shows them.
         is_of_the_job = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
-        attributes = [*chain(*self.attributes_of(obj, layout, with_private=is_of_the_job))]
+        named = self.attributes_of(obj, layout, with_private=is_of_the_job)
+        if libraries.has_registered_reducer(kind):  # That stands for what cannot be read, such as a pointer.
+            named = [it for it in named if self.can_read(it[1])]
+        attributes = [*chain(*named)]
         read = libraries.reader_for(kind)
         own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
         return [kind, len(attributes), *attributes, *own]
+
+    def can_read(self, value: object) -> bool:
+        is_plain = id(type(value)) in ATOMS or self.layout(type(value)).native_base in NATIVE_BASES
+        return is_plain or self.of_node(value, hold_nothing).unreadable is None
 
     def skipped_in(self, obj: object) -> frozenset[str]:
         return self.layout(type(obj)).skipped | self.exemptions.attributes.get(id(obj), _NO_NEEDS)

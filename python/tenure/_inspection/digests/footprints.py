@@ -12,12 +12,15 @@ from typing import Any
 
 from tenure._inspection import reach
 from tenure._inspection.digests.layouts import name_of_class, package_of
+from tenure._inspection.digests.libraries import version_of_pandas
 from tenure._inspection.digests.scope import module_of, peek
 from tenure._native import Parts
 
 _CELLS = reach.ATOMS | {datetime.date, datetime.timedelta, decimal.Decimal}
-_CACHES = {"_cache", "_item_cache", "_cacher", "_is_copy", "_id", "_references"}
+_CACHES = {"_cache", "_cacher", "_is_copy", "_id", "_references"}
 """The attributes of pandas that are no part of a value."""
+_UNKNOWN_PANDAS = (4,)
+"""From this version on, those attributes may be anything."""
 _ARROW_TEXTS = "string", "large_string"
 """Any other column of Arrow may lie in the memory of a writable array."""
 _OF_NUMPY_RANDOM = {
@@ -33,8 +36,10 @@ _BOOKKEEPING = {"BlockValuesRefs", "PyCapsule", "RLock", "lock", "SignalDict", "
 
 
 def may_have_one(kind: type) -> bool:
-    if kind is getattr(sys.modules.get("numpy"), "ndarray", None) or package_of(kind) == "pandas":
+    if kind is getattr(sys.modules.get("numpy"), "ndarray", None):
         return True
+    if package_of(kind) == "pandas":
+        return version_of_pandas() < _UNKNOWN_PANDAS
     return (name := name_of_class(kind)) in _WITH_OWN_FIELDS or name in _LOGGERS
 
 

@@ -9,7 +9,7 @@ import pickle
 import re
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from types import MappingProxyType
 from typing import Any
 
@@ -54,7 +54,15 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
         return _parts_of_index
     if "QuantLib.QuantLib.Calendar" in map(name_of_class, peek(kind, "__mro__")):
         return _parts_of_calendar
+    if module_of(kind).startswith("scipy.") and any(
+        peek(it, "__name__") == "UnivariateSpline" for it in peek(kind, "__mro__")
+    ):
+        return _parts_of_spline
     return _READERS.get(name_of_class(kind))
+
+
+def has_registered_reducer(kind: type) -> bool:
+    return type(kind).__hash__ is not None and kind in REGISTERED
 
 
 def reduced(obj: Any) -> list[object]:
@@ -206,11 +214,11 @@ def _parts_of_column(column: Any) -> list[object]:
         return [dtype.ordered, *_parts_of_index(dtype.categories), *_cells_of(column.array.codes)]
     if hasattr(column.array, "asi8"):
         return [str(dtype), *_cells_of(column.array.asi8)]
-    return [str(dtype), *_cells_of(column.to_numpy(dtype=object))]
+    return [str(dtype), getattr(dtype, "storage", None), *_cells_of(column.to_numpy(dtype=object))]
 
 
 def _parts_of_index(index: Any) -> list[object]:
-    parts: list[object] = [index.nlevels, *index.names, getattr(index, "freqstr", None)]
+    parts: list[object] = [type(index).__name__, index.nlevels, *index.names, getattr(index, "freqstr", None)]
     for level in range(index.nlevels):
         parts += _parts_of_column(index.get_level_values(level))
     return parts
@@ -224,7 +232,63 @@ def _parts_of_frame(frame: Any) -> list[object]:
     parts += _parts_of_index(frame.columns)
     for _, column in frame.items():
         parts += _parts_of_column(column)
+    for name, (index, label, attrs) in edited_columns(frame).items():
+        parts += [name, *_parts_of_index(index), label, attrs]
     return parts
+
+
+def edited_columns(frame: Any) -> dict[object, tuple[Any, object, dict[Any, Any]]]:
+    """Before pandas 3, `frame[name]` is one cached series, whose index, name and `attrs` can be changed."""
+    found = {}
+    for name, column in dict(namespace_of(frame).get("_item_cache", {})).items():
+        if column.ndim == 1:
+            has_index = column.index is frame.index or column.index.identical(frame.index)
+            has_name = column.name is name or _is_equal(column.name, name)
+            has_attrs = all(
+                key in frame.attrs and _is_equal(it, frame.attrs[key]) for key, it in column.attrs.items()
+            )
+            if not (has_index and has_name and has_attrs):
+                found[name] = column.index, column.name, column.attrs
+    return found
+
+
+def edit_columns(frame: Any, edits: Mapping[object, tuple[Any, object, dict[Any, Any]]]) -> None:
+    for name, own in edits.items():
+        column = frame[name]
+        column.index, column.name, column.attrs = own
+
+
+def copy_of_frame(frame: Any, *, deep: bool) -> Any:
+    """pandas would forget the original's `edited_columns`, and would not give them to the copy."""
+    cached, edits = dict(namespace_of(frame).get("_item_cache", {})), edited_columns(frame)
+    edit_columns(copy := frame.copy(deep=deep), edits)
+    if cached:
+        frame._item_cache.update(cached)
+    return copy
+
+
+def _is_equal(one: object, other: object) -> bool:
+    """pandas copies `attrs` deeply. What cannot be compared counts as such a copy."""
+    with contextlib.suppress(Exception):
+        return one is other or bool(one == other) or one != one
+    return True
+
+
+def are_columns_views() -> bool:
+    """Whether pandas lets a write to a frame reach the frames and arrays with which it shares memory."""
+    if not (0,) < version_of_pandas() < (3,):
+        return False
+    return getattr(sys.modules["pandas"].options.mode, "copy_on_write", False) is not True
+
+
+def version_of_pandas() -> tuple[int, ...]:
+    """It is empty until pandas has been imported."""
+    return _numbers_in(str(namespace_of(sys.modules.get("pandas")).get("__version__", "")))
+
+
+@functools.cache
+def _numbers_in(version: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", version)[:2]))
 
 
 def _settings_of_context(context: Any) -> list[object]:
@@ -283,6 +347,20 @@ def calendars_of_markets() -> list[tuple[str, Any]]:
                 with contextlib.suppress(RuntimeError, TypeError):
                     found.append((f"{kind.__name__}({market})", kind(*arguments)))
     return found
+
+
+def contents_of_spline(spline: Any) -> tuple[Any, ...]:
+    """FITPACK's arrays are longer than what it writes into them, and the last two are scratch space."""
+    x, y, weights, start, end, degree, smoothing, *_ = spline._data
+    fit = spline.get_knots(), spline.get_coeffs(), spline.get_residual()
+    others = {name: value for name, value in vars(spline).items() if name not in ("_data", "_eval_args")}
+    return x, y, weights, start, end, degree, smoothing, fit, others
+
+
+def _parts_of_spline(spline: Any) -> list[object]:
+    *data, fit, others = contents_of_spline(spline)
+    parts = *data, *fit, *itertools.chain(*others.items())
+    return [each for it in parts for each in (_cells_of(it) if is_array(type(it)) else [it])]
 
 
 def _parts_of_bit_generator(bits: Any) -> list[object]:

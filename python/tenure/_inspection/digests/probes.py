@@ -92,8 +92,12 @@ def _parts_under(obj: object, children: Container[int], contents: Contents) -> P
         kind = type(it)
         if kind is ObjectRef or len(seen) > _MOST_PARTS:
             return None
-        if id(it) in seen or (id(it) in children and it is not obj) or reach.is_constant(kind):
+        if id(it) in seen or reach.is_constant(kind):
             continue
+        if id(it) in children and it is not obj:
+            if contents.can_read(it):
+                continue
+            return None  # The reducer may read the native state behind it.
         seen.add(id(it))
         if issubclass(kind, type) or (kind is FunctionType and not it.__closure__):  # type: ignore[attr-defined]
             continue

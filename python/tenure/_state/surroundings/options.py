@@ -86,6 +86,7 @@ def _write_decimal(decimal: Any, options: Options) -> None:
 _ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _PRINTING: Options = {"precision": 8, "threshold": 1000, "suppress": False, "legacy": False, "linewidth": 75}
 _PRINTING |= {"edgeitems": 3, "floatmode": "maxprec", "infstr": "inf", "nanstr": "nan", "sign": "-"}
+_PRINTING |= {"formatter": None}
 
 
 def _state_of_numpy(numpy: Any) -> object:
@@ -114,7 +115,9 @@ def _signs_of_numpy(numpy: Any, signs: Signs) -> bool:
 
 def _read_numpy(numpy: Any) -> Options:
     modes = {error: mode for error, mode in numpy.geterr().items() if mode not in ("call", "log")}
-    return _unlike(_ERROR_MODES | _PRINTING, modes | numpy.get_printoptions())
+    printing = numpy.get_printoptions()
+    formatter = _pickle_of(printing["formatter"]) if printing["formatter"] else None
+    return _unlike(_ERROR_MODES | _PRINTING, modes | printing | {"formatter": formatter})
 
 
 def _write_numpy(numpy: Any, options: Options) -> None:
@@ -123,13 +126,16 @@ def _write_numpy(numpy: Any, options: Options) -> None:
     changed = {name: it for name, it in changed.items() if name in own or name in options}
     numpy.seterr(**{name: it for name, it in changed.items() if name in _ERROR_MODES})
     printing = {name: it for name, it in changed.items() if name in _PRINTING}
-    numpy.set_printoptions(**printing, formatter=numpy.get_printoptions()["formatter"])
+    formatter = options.get("formatter") and _load(options["formatter"])
+    if callable(formatter):  # It could not be sent.
+        formatter = _note_loaded({"all": formatter}, options["formatter"])
+    numpy.set_printoptions(**printing | {"formatter": formatter})
 
 
 # pandas
 
 _PLAIN = (bool, int, float, str, type(None))
-_OF_ONE_PROCESS = ("compute.", "plotting.", "display.encoding", "display.max_columns")
+_OF_ONE_PROCESS = ("compute.", "plotting.", "display.encoding")
 """These depend on the terminal, or on what is installed."""
 _loaded_functions: dict[int, tuple[object, bytes]] = {}
 
@@ -172,17 +178,24 @@ def _pickle_of(value: object) -> bytes:
         return pickle.dumps(functools.partial(_fail_to_format, str(error)))
 
 
+def _load(pickled: bytes) -> Any:
+    return _note_loaded(pickle.loads(pickled), pickled)
+
+
+def _note_loaded(value: object, pickled: bytes) -> Any:
+    _loaded_functions[id(value)] = value, pickled
+    return value
+
+
 def _fail_to_format(why: str, *_: object) -> NoReturn:
-    raise pickle.PicklingError(f"The caller has given pandas a formatter that cannot be sent: {why}")
+    raise pickle.PicklingError(f"The caller has given pandas or NumPy a formatter that cannot be sent: {why}")
 
 
 def _write_pandas(pandas: Any, options: Options) -> None:
     own = _read_pandas(pandas)
     for name, _, default in _options_of_pandas(pandas):
         if own.get(name, default) != (value := options.get(name, default)):
-            if type(value) is bytes:
-                pickled, value = value, pickle.loads(value)
-                _loaded_functions[id(value)] = value, pickled
+            value = _load(value) if type(value) is bytes else value
             with warnings.catch_warnings(action="ignore"):  # The caller has been told of a deprecated one.
                 pandas.set_option(name, value)
 

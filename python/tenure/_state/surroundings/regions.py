@@ -12,10 +12,11 @@ from typing import Any, NamedTuple
 from tenure._inspection import declarations, digests
 from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.digests.ledger import Change, Ledger
+from tenure._inspection.digests.properties import Observer
 from tenure._inspection.memos import Memo
 from tenure._inspection.modules import ABSENT
 from tenure._native import Signs
-from tenure._state.surroundings import cached_entries, lasting_memos
+from tenure._state.surroundings import cached_entries, fills, lasting_memos
 from tenure._state.surroundings.cached_entries import Entries, Hooks, Store
 
 
@@ -44,9 +45,11 @@ class Region:
         """It follows each reading of new variables. What the caches have by then is taken as it is."""
         assert self.ledger is not None
         if caches := [*self.ledger.caches()]:
-            self._entries().observe(caches, self.ledger.scope, self._hooks)
+            place_of = functools.partial(_place_in, weakref.ref(self))
+            self._entries().observe(caches, self.ledger.scope, self._hooks, place_of)
+            on_result = functools.partial(cached_entries.note_property, self._hooks.on_result)
             self.ledger.observe_properties(
-                functools.partial(cached_entries.note_property, self._hooks.on_result)
+                Observer(functools.partial(fills.of_property, place_of), on_result)
             )
 
     def observe_memos(self, mentioned: Container[str]) -> bool:
@@ -100,6 +103,10 @@ class Region:
 
     def is_sent_anew(self, change: Change) -> bool:
         return False
+
+
+def _place_in(region: weakref.ref[Region], value: object) -> str | None:
+    return None if (alive := region()) is None or alive.ledger is None else alive.ledger.place_of(value)
 
 
 def _pass_on(hook: Callable[..., object], region: weakref.ref[Region], store: Store, *result: object) -> bool:

@@ -1,0 +1,271 @@
+"""What happens around a miss in a cache: its writes, its random numbers, its key and its clearing."""
+
+import textwrap
+
+import pytest
+
+pytestmark = pytest.mark.by_version
+
+
+@pytest.fixture
+def run(script, tmp_path, monkeypatch):
+    """Runs a driver beside a module `lib`. Returns the output, or the text of the driver's `StateError`."""
+    monkeypatch.chdir(tmp_path)
+
+    def play(source, lib="", cpus=1):
+        imports = "import functools, random, time\nimport numpy as np\n"
+        (tmp_path / "lib.py").write_text(imports + textwrap.dedent(lib))
+        start = f"{imports}import tenure, lib\nfrom tenure import get, remote\ntenure.init(num_cpus={cpus})\n"
+        program = script(start + textwrap.dedent(source))
+        if program.exit_code(80):
+            assert "StateError" in program.stderr, program.stderr
+            return program.stderr
+        return program.stdout.strip()
+
+    return play
+
+
+# Random numbers
+
+TABLES = {
+    "keys": "@functools.cache\ndef table(at): return DRAW",
+    "a factory's caches": "TABLES = [functools.cache(lambda: DRAW) for _ in 'ab']\ndef table(at): return TABLES[at]()",
+    "equal objects' properties": """
+class Model:
+    @functools.cached_property
+    def table(self): return DRAW
+MODELS = [Model(), Model()]
+def table(at): return MODELS[at].table""",
+    "equal objects' methods": """
+class Model:
+    @functools.cache
+    def table(self): return DRAW
+MODELS = [Model(), Model()]
+def table(at): return MODELS[at].table()""",
+}
+COUNTS_OF_DISTINCT = """
+    task = remote(max_calls=2)(lambda: (eval(DRAW, vars(lib)), lib.table(0), lib.table(1), eval(DRAW, vars(lib))))
+    before, first, second, after = zip(*get([task.remote() for _ in range(6)]))
+    print(len({*first}), len({*second}), len({*first, *second, *before, *after}))
+"""
+
+
+@pytest.mark.parametrize("draw", ["random.gauss()", "np.random.normal()", "RNG.normal()"])
+@pytest.mark.parametrize("kind", TABLES)
+def test_all_workers_fill_an_entry_alike_and_no_other_draw_repeats_it(run, kind, draw):
+    lib = "RNG = np.random.default_rng()\n" + TABLES[kind].replace("DRAW", draw)
+    assert run(COUNTS_OF_DISTINCT.replace("DRAW", repr(draw)), lib) == "1 1 14"
+
+
+def test_a_cleared_cache_draws_other_numbers(run):
+    source = """
+        read, seen = remote(lambda: lib.table(0)), set()
+        for _ in range(3):
+            seen.update(get([read.remote(), read.remote()]))
+            lib.table.cache_clear()
+        again = remote(lambda: [(lib.table.cache_clear(), lib.table(0))[1] for _ in range(2)])
+        print(len(seen), len({it for each in get([again.remote() for _ in range(3)]) for it in each}))
+    """
+    assert run(source, TABLES["keys"].replace("DRAW", "random.random()")) == "3 6"
+
+
+def test_a_fill_that_raises_gives_the_task_its_stream_back(run):
+    lib = """
+        @functools.cache
+        def table(): return 1 / (0 * random.random())
+        def draw():
+            try: table()
+            except ZeroDivisionError: return random.random()
+    """
+    assert run("print(len({*get([remote(lib.draw).remote() for _ in range(4)])}))", lib) == "4"
+
+
+def test_a_fill_after_the_tasks_seed_follows_that_seed(run):
+    lib = TABLES["keys"].replace("DRAW", "random.random()")
+    lib += "\ndef draw(seed): random.seed(seed); return table(0) == random.Random(seed).random()"
+    assert run("print(get([remote(lib.draw).remote(it) for it in (1, 2, 1)]))", lib) == "[True, True, True]"
+
+
+MEMOS = {
+    "table": "M = {}\ndef table(at):\n if at not in M: M[at] = random.random()\n return M[at]",
+    "singleton": "M = None\ndef table(at):\n global M\n if M is None: M = random.random()\n return M",
+}
+
+
+@pytest.mark.parametrize("kind", MEMOS)
+def test_a_hand_written_memo_may_not_keep_a_tasks_numbers(run, kind):
+    call = "print(0 <= get(remote(lib.table).remote(0)) < 1)"
+    assert 'tenure.local("lib.M")' in run(call, MEMOS[kind])
+    assert run(f'tenure.local("lib.M")\n{call}', MEMOS[kind]) == "True"
+
+
+# Seeds of the caller
+
+SEEDS = {"random": "random.seed(7)", "numpy.random": "np.random.seed(7)"}
+
+
+@pytest.mark.parametrize("name", SEEDS)
+@pytest.mark.parametrize("call", ["task.remote(0)", "task.map([0, 0], chunksize=2)"])
+def test_a_draw_raises_only_after_the_caller_has_seeded_again(run, name, call):
+    source = f"""
+        task = remote(lambda _: {SEEDS[name].replace("seed(7)", "random()")})
+        {SEEDS[name]}
+        assert len({{*get([task.remote(0) for _ in range(100)])}}) == 100
+        {SEEDS[name]}
+        assert get(remote(abs).remote(-1)) == 1
+        try:
+            get({call})
+        except tenure.exceptions.StateError as error:
+            print(error.variables)
+        tenure.local("{name}")
+        get({call})
+    """
+    assert run(source) == repr([name])
+
+
+def test_a_parent_that_seeds_between_its_children_does_not_affect_later_tasks(run):
+    source = """
+        child = remote(lambda: random.random())
+        parent = remote(lambda count: [(random.seed(7), get(child.remote())) for _ in range(count)])
+        try:
+            get(parent.remote(2))
+        except tenure.exceptions.StateError:
+            print("refused")
+        get([parent.remote(1) for _ in range(3)])
+    """
+    assert run(source, cpus=2) == "refused"
+
+
+# Repeats and keys
+
+
+def test_a_repeated_fill_may_not_append_to_a_file(run, tmp_path):
+    lib = "@functools.cache\ndef book(name):\n with open('rows', 'a') as file: file.write(name)"
+    assert "add to" in run(
+        "lib.book('a'); get(remote(lib.book).remote('b')); get(remote(lib.book).remote('a'))", lib
+    )
+    assert (tmp_path / "rows").read_text() == "ab"
+
+
+KEYS = {
+    "frozen": ("@dataclasses.dataclass(frozen=True)\nclass Key:\n name: str", 1),
+    "named tuple": ("class Key(typing.NamedTuple):\n name: str", 1),
+    "plain text": ("class Key(str): pass", 1),
+    "text with data": ("class Key(str):\n def __init__(self, _): self.shift = 1", 3),
+    "own equality": (
+        "class Key:\n def __init__(self, _): pass\n def __hash__(self): return 0\n def __eq__(self, _): return True",
+        3,
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", KEYS)
+def test_an_entry_lasts_only_if_equality_covers_its_key(run, kind):
+    lib = f"import dataclasses, typing\n{KEYS[kind][0]}\n@functools.cache\ndef stamp(key): return time.time_ns()"
+    source = (
+        "task = remote(lambda: lib.stamp(lib.Key('a')))\nprint(len({get(task.remote()) for _ in range(3)}))"
+    )
+    assert run(source, lib) == str(KEYS[kind][1])
+
+
+@pytest.mark.parametrize(("call", "count"), [("", 1), ("lib.MARKET.refresh()", 3)])
+def test_a_property_lasts_unless_the_program_drops_it(run, call, count):
+    lib = """
+        class Market:
+            @functools.cached_property
+            def stamp(self): return time.time_ns()
+            def refresh(self): self.__dict__.clear()
+        MARKET = Market()
+    """
+    source = f"task, seen = remote(lambda: lib.MARKET.stamp), set()\nfor _ in 'abc':\n seen.add(get(task.remote()))\n {call}"
+    assert run(f"{source}\nprint(len(seen))", lib) == str(count)
+
+
+def test_a_property_of_the_script_follows_the_scripts_drop(run):
+    source = """
+        class Market:
+            @functools.cached_property
+            def stamp(self): return time.time_ns()
+        MARKET, seen = Market(), set()
+        task = remote(lambda: MARKET.stamp)
+        for _ in range(3):
+            MARKET.__dict__.pop("stamp", None)
+            seen.add(get(task.remote()))
+        print(len(seen))
+    """
+    assert run(source) == "3"
+
+
+@pytest.mark.xfail(reason="pricer-6")
+def test_a_tasks_clearing_reaches_a_task_that_waits_for_it(run):
+    lib = """
+        @functools.cache
+        def spot(): return open("spot").read()
+        def publish(day):
+            with open("spot", "w") as file: file.write(day)
+            spot.cache_clear()
+    """
+    source = """
+        open("spot", "w").close()
+        read = remote(lambda _: (lib.spot(), time.sleep(2))[0])
+        get([read.remote(None), read.remote(None)])
+        published = remote(lib.publish).remote("new")
+        print(get([read.remote(published), read.remote(published)]))
+    """
+    assert run(source, lib, cpus=2) == "['new', 'new']"
+
+
+# Objects that an argument, or another process, shares
+
+BONDS = """
+class Curve:
+    rate = 2
+CURVES = {"EUR": Curve()}
+class Bond:
+    def __init__(self, curve): self.curve = curve
+def bumped(bond):
+    CURVES["EUR"].rate += 1
+    return bond.curve.rate
+"""
+
+
+@pytest.mark.parametrize("start", [BONDS, "from lib import *\n"], ids=["script", "module"])
+def test_each_item_of_a_batch_holds_the_curve_that_it_bumps(run, start):
+    source = start + 'print(get(remote(bumped).map([Bond(CURVES["EUR"]) for _ in range(4)], chunksize=2)))'
+    assert run(source, BONDS) == "[3, 3, 3, 3]"
+
+
+@pytest.mark.xfail(reason="pricer-8")
+def test_a_put_value_holds_the_curve_that_its_reader_bumps(run):
+    assert run(BONDS + 'print(get(remote(bumped).remote(tenure.put(Bond(CURVES["EUR"])))))') == "3"
+
+
+def test_a_modules_lock_of_multiprocessing_is_refused_only_when_it_is_used(run):
+    lib = "import multiprocessing\nLOCK = multiprocessing.Lock()\ndef work(locks):\n if locks:\n  with LOCK: pass"
+    source = """
+        get(remote(lib.work).remote(False))
+        try:
+            get(remote(lib.work).remote(True))
+        except tenure.exceptions.StateError as error:
+            print(error.variables)
+        tenure.local("lib.LOCK")
+        get(remote(lib.work).remote(True))
+    """
+    assert run(source, lib) == "['lib.LOCK']"
+
+
+def test_an_older_actor_returns_its_own_values_by_a_new_serializer(run):
+    lib = """
+        class Price:
+            def __init__(self, amount): self.amount = amount
+            def __reduce__(self): return Price, (0,)
+        class Broker:
+            def quote(self): return Price(12.5)
+    """
+    source = """
+        broker = remote(lib.Broker).remote()
+        get([broker.quote.remote() for _ in range(100)])
+        tenure.util.register_serializer(lib.Price, serializer=lambda it: it.amount, deserializer=lib.Price)
+        print(get(broker.quote.remote()).amount)
+    """
+    assert run(source, lib) == "12.5"
