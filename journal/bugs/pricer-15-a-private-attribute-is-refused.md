@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of pricing code found it. A module's model of pydantic has a `PrivateAttr`, and the driver makes an instance. Tasks raise `StateError`.
+A tester of pricing code found it. A module's model of pydantic had a `PrivateAttr`. Tasks raised `StateError` once the driver had made an instance.
 
 ## Cause
 
-pydantic fills a field of the private attribute on its first use, and tenure takes that for a change of the module.
+pydantic fills an attribute of that declaration on first use.
 
 ## Fix
 
-None has been built yet.
+The attribute is listed among those that merely using an object adds.
 
 ## Tests
 
-`of_pydantic_may_have_a_private_attribute`.
+`test_15_` in `test_pricing_code.py`.
+
+## Cost
+
+None was seen.

@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of pricing code found it. Each task that raises the same `StateError` costs a worker and its imports, and sound tasks wait behind those.
+A tester of pricing code found it. 40 tasks that raised the same `StateError` took 15 s on two CPUs, and sound tasks waited behind them.
 
 ## Cause
 
-A refusal spoils its worker, and nothing remembers the verdict for the calls that wait.
+A refusal ended its worker, so each task repeated the imports.
 
 ## Fix
 
-None has been built yet.
+A worker whose first task is refused for a module that its function has loaded stays, and refuses that function's other calls. It hands any other task to a fresh worker. A refusal that comes after a task has started, or from a module that an argument has loaded, still costs a worker.
 
 ## Tests
 
-`raise_the_same_state_error_share_workers`.
+`test_17_` in `test_pricing_code.py`.
+
+## Cost
+
+None was seen.

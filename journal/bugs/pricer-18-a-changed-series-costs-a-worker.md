@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of pricing code found it. A task's change to a module's `pandas.Series` costs a worker.
+A tester of pricing code found it. 24 tasks that bumped a module's `pandas.Series` took 13 s.
 
 ## Cause
 
-The ledger can undo a change to a frame in place, but not one to a series.
+The ledger could undo a change to a frame in place, but not one to a series.
 
 ## Fix
 
-None has been built yet.
+It treats both alike. Before pandas 3 a write in place still costs a worker, since the ledger's shallow copy shares the memory.
 
 ## Tests
 
-`a_modules_small_series_costs_no_worker`.
+`test_18_` in `test_pricing_code.py`.
+
+## Cost
+
+None was seen.

@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of older libraries and certificates found it. A module has a `UnivariateSpline` that nobody changes, and every task raises `StateError`.
+A tester of older libraries found it. Every task that loaded a module with a `UnivariateSpline` raised `StateError`.
 
 ## Cause
 
-The spline's arrays end in memory that was never written. The digests of results allow for that, and those of modules do not.
+FITPACK's arrays are longer than what it writes. Only the digests of results knew that.
 
 ## Fix
 
-None has been built yet.
+The digests of modules use the same reading.
 
 ## Tests
 
 `a_module_may_have_a_smoothing_spline`.
+
+## Cost
+
+None was seen.

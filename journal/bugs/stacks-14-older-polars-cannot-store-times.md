@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of older libraries and certificates found it. With Polars 0.19 or earlier beside pyarrow, a frame with a column of times cannot be stored.
+A tester of older libraries found it. A frame with a column of datetimes raised `TypeError`.
 
 ## Cause
 
-The conversion to Arrow uses `polars.CompatLevel`, which those versions lack.
+The reducer needs `CompatLevel`, which older versions lack.
 
 ## Fix
 
-None has been built yet.
+Those versions use their own pickle.
 
 ## Tests
 
-`polars_column_of_times`, with older libraries.
+`a_polars_column_of_times_can_be_stored`. `make test-older` runs it with the older libraries.
+
+## Cost
+
+With those versions, columns are copied and not read in place.

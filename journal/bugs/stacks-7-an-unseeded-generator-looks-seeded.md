@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of older libraries and certificates found it. With NumPy 1, the first task that draws from the script's unseeded generator raises `StateError`.
+A tester of older libraries found it. With NumPy 1, the first task that drew from the script's unseeded generator raised `StateError`.
 
 ## Cause
 
-NumPy 1 leaves the seed sequence out of a generator's pickle, so the copy looks seeded.
+The copy had another seed sequence, as in stacks-2.
 
 ## Fix
 
-None has been built yet.
+That of stacks-2.
 
 ## Tests
 
-`scripts_unseeded_generator`, with older libraries.
+`each_task_has_its_own_stream_of_the_scripts_unseeded_generator`. `make test-older` runs it with the older libraries.
+
+## Cost
+
+None was seen.

@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of older libraries and certificates found it. With pandas 1.5 or 2.0, `merge_asof` of a task's arguments raises that a buffer is read-only.
+A tester of older libraries found it. `merge_asof` on a task's arguments raised that a buffer was read-only.
 
 ## Cause
 
-Every version of pandas is trusted to read an array that is read-only.
+Every version of pandas was trusted to cope with read-only arrays.
 
 ## Fix
 
-None has been built yet.
+Before pandas 2.2, frames are read into private, writable memory.
 
 ## Tests
 
-`as_of_a_time`, with older libraries.
+`a_task_may_merge_its_frames_as_of_a_time`. `make test-older` runs it with the older libraries.
+
+## Cost
+
+With those versions, a reader has its own copy of any page that it writes to.
