@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from tenure._api.results import get, wait
 from tenure._native import ObjectRef
+from tenure.exceptions import ActorDiedError, TaskError
 
 V = TypeVar("V")
 
@@ -44,6 +45,7 @@ class _Batch:
 class ActorPool:
     """Each actor has one call at a time, and gets its next when that call's result is taken.
 
+    An actor that has died for good leaves the pool.
     Threads may share a pool. Each `map` gets its own results, and those that its thread submits meanwhile.
     """
 
@@ -121,12 +123,12 @@ class ActorPool:
     def _map(self, fn: Submit[V], values: Iterable[V], is_ordered: bool) -> Iterator[Any]:
         thread = threading.get_native_id()
         while self._submitted and self._submitters == {thread}:
-            self._remove_next(self._submitted, False, None, False)
+            self._drop_next(self._submitted)
         with self._lock:
             dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
         for earlier in dropped:
             while earlier:
-                self._remove_next(earlier, False, None, False)
+                self._drop_next(earlier)
         self._maps[thread] = batch = _Batch()
         for value in values:
             with self._lock:
@@ -149,10 +151,28 @@ class ActorPool:
         batch.raise_if_failed()
 
     def _take(self, batch: _Batch, is_ordered: bool, timeout: float | None, gives_up: bool) -> Any:
-        return get(self._remove_next(batch, is_ordered, timeout, gives_up))
+        """The actor gets its next call only once this result has shown that it is alive."""
+        call, handles = self._remove_next(batch, is_ordered, timeout, gives_up)
+        has_died = False
+        try:
+            return get(handles)
+        except ActorDiedError as error:
+            has_died = not isinstance(error, TaskError)  # Otherwise the method has passed on another's death.
+            raise
+        finally:
+            with self._lock:
+                self._release(call, has_died)
+
+    def _drop_next(self, batch: _Batch) -> None:
+        call, _ = self._remove_next(batch, False, None, False)
+        with self._lock:
+            self._release(call)
 
     def _remove_next(self, batch: _Batch, is_ordered: bool, timeout: float | None, gives_up: bool) -> Any:
-        """Meanwhile it frees the actors that have finished other batches' calls, if this one needs them."""
+        """Returns a call that has ended, whose actor the caller must release, and its handles.
+
+        Meanwhile it frees the actors that have finished other batches' calls, if this one needs them.
+        """
         deadline = None if timeout is None else time.monotonic() + timeout
         while True:
             with self._lock:
@@ -167,15 +187,18 @@ class ActorPool:
             ready, _ = wait(own + others, timeout=left)
             with self._lock:
                 for call in ready or (own[:1] if gives_up else ()):
-                    self._release(call)
                     if call in own and (handles := batch.started.pop(call, None)) is not None and ready:
-                        return handles
+                        return call, handles
+                    self._release(call)
             if not ready:
                 raise TimeoutError(f"No result was ready within {timeout} s.")
 
-    def _release(self, call: ObjectRef[Any]) -> None:
+    def _release(self, call: ObjectRef[Any], has_died: bool = False) -> None:
+        """The last actor stays even if it is dead, so that the calls that are left fail with its error."""
         if call in self._running:
-            self._idle.append(self._running.pop(call))
+            actor = self._running.pop(call)
+            if not has_died or not (self._idle or self._running):
+                self._idle.append(actor)
             self._dispatch()
 
     def _dispatch(self) -> None:

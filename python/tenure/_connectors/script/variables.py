@@ -39,6 +39,7 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
             yield holder, "registry", vars(holder)["registry"]
     elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in globals_of(holder))
+        yield holder, "__code__", holder.__code__
         readable = lazy_annotations.readable(holder)
         yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(readable, name)))
         yield from ((holder, name, value) for name, value in vars(holder).items())
@@ -59,7 +60,8 @@ def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, o
     """A member is a holder only if it has more than what it is made from."""
     for name, content in classes.contents_of(cls).items():
         own = classes.own_attributes(member := classes.member_of(cls, name))
-        if content is member._value_ or content == member._value_:
+        is_hashable = type(member._value_).__hash__ is not None  # Otherwise it may be changed in place.
+        if is_hashable and (content is member._value_ or content == member._value_):
             del own["_value_"]
         yield from ((member, key, it) for key, it in own.items() if _can_be_pickled(it))
 
