@@ -53,7 +53,8 @@ class Queue(Generic[T]):
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
         # Readers that wait must not take every place, or no writer could reach them.
-        options = {"max_concurrency": 1_000_000, **(actor_options or {})}
+        # A driver would withdraw a call with no retries while the actor's node is silent.
+        options = {"max_concurrency": 1_000_000, "max_task_retries": -1, **(actor_options or {})}
         self.maxsize = maxsize
         self.actor: Any = remote(_Items).options(**options).remote(maxsize)
 
@@ -246,6 +247,8 @@ class _Items:
 
     async def take(self, count: int, patience: float | None, ticket: bytes) -> list[Any] | None:
         """A call that has waited takes nothing, since its reader may have died. The reader asks again."""
+        if ticket in self._handed_out:  # It is being tried again.
+            return self._handed_out[ticket]
         if len(self._items) < count:
             is_woken = await _wait(self._readers, ticket, [], patience)
             return [] if is_woken or (patience and len(self._items) >= count) else None
