@@ -10,8 +10,12 @@ Each item is made in a new task of `asyncio`, so the limit cancels one that has 
 
 ## Fix
 
-None has been built yet.
+One task of `asyncio` runs the whole generator, and waits between items. A cancellation that comes during that wait is kept for the generator's next `await`.
 
 ## Tests
 
 `plugs_14_`.
+
+## Cost
+
+None is known.

@@ -10,8 +10,12 @@ A pool sends a function's code and an enum's values only once.
 
 ## Fix
 
-None has been built yet.
+A function's code, and an enum member's value that cannot be hashed, are now variables of their own, so each call carries them as they are.
 
 ## Tests
 
 `plugs_18_`.
+
+## Cost
+
+A call carries the code of each of the script's functions twice.

@@ -10,8 +10,12 @@ The pool makes an actor idle again whatever its call's outcome, and a dead one a
 
 ## Fix
 
-None has been built yet.
+An actor gets its next call only once its result has been read. If that raises the actor's own `ActorDiedError`, it leaves the pool, unless it is the last.
 
 ## Tests
 
 `calls_to_an_actor_that_has_died`.
+
+## Cost
+
+The actor also waits while its result is unpickled.

@@ -10,8 +10,12 @@ The parameter has the standard library's name, `kwds`.
 
 ## Fix
 
-None has been built yet.
+`apply` and `apply_async` take `kwargs` too. `get`, `wait` and `cancel` still take their handles only by position, as the manual says.
 
 ## Tests
 
 `in_for_rays_pool_takes_rays_keyword`.
+
+## Cost
+
+None is known.

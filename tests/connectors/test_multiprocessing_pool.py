@@ -152,6 +152,16 @@ with Pool(2) as pool:
     attempt(result.get, 0.05), attempt(result.successful)
 pool.join()
 """,
+    "a large variable that only its objects use": """
+RATES, changed = [2] * 100_000, threading.Event()
+def rate(): return RATES[0]
+def call(it): return it()
+with Pool(2) as pool:
+    values = pool.imap(call, (rate for _ in "a" if changed.wait()))
+    RATES[0] = 3
+    changed.set()
+    print(list(values))
+""",
     "a callback may submit, and wait for a later call": """
 def wait_and_submit(_):
     gated(0)
@@ -178,6 +188,11 @@ for processes in 1, 2:
         print(len(set(pool.map(pid, range(4), 1))))
 """,
 }
+
+
+_LARGE = "test_a_program_prints_the_same[a large variable that only its objects use]"
+OPEN_CASES = {_LARGE: "ray-81"}
+EXPECTED_ERRORS = {_LARGE: "RATES has changed since imap was called"}
 
 
 @pytest.mark.parametrize("name", PROGRAMS)

@@ -10,11 +10,6 @@ import tenure
 from tenure.exceptions import ActorUnavailableError
 from tenure.util.queue import Queue
 
-OPEN_CASES = {
-    "test_a_queues_put_waits_for_a_silent_node[16]": "tape-5",
-    "test_as_completed_goes_on_after_a_provisional_error[21]": "tape-8",
-}
-
 
 @tenure.remote
 class Echo:

@@ -96,3 +96,39 @@ def test_a_call_that_may_have_acted_on_a_stale_singleton_raises_and_is_not_repea
     values, ledger = run("market.set_day(day); found = market.model()[0]; book(number); return found")
     assert values == "refused" or values[:5] == [0, 0, 0, 0, "refused"]
     assert ledger == sorted(set(ledger))
+
+
+REFUSED_LATE = """
+import os, tenure
+from tenure.util.queue import Queue
+os.chdir(os.path.dirname(__file__))
+import draws
+
+def act(queue):
+    {effect}
+    return draws.SEEDED.random()
+
+tenure.init(num_cpus=1)
+queue = Queue()
+tenure.get(tenure.remote(lambda: draws.__name__).remote())
+try:
+    tenure.get(tenure.remote(act).remote(queue))
+except tenure.exceptions.StateError:
+    print(len(queue) + (os.path.exists("ledger") and os.path.getsize("ledger")))
+"""
+
+
+@pytest.mark.parametrize(
+    "effect",
+    [
+        pytest.param("queue.put(1)", id="an actor"),
+        pytest.param(
+            "with open('ledger', 'a') as file: file.write('1')",
+            id="a file",
+            marks=pytest.mark.xfail(strict=True, reason="pools-1"),
+        ),
+    ],
+)
+def test_a_task_that_is_refused_after_its_effect_is_not_repeated(script, tmp_path, effect):
+    (tmp_path / "draws.py").write_text("import random\nSEEDED = random.Random(1)\n")
+    assert script(REFUSED_LATE.format(effect=effect)).succeed().strip() == "1"
