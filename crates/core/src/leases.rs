@@ -1,6 +1,6 @@
 //! The leases that this node holds, under which it runs other nodes' attempts.
 //!
-//! One lease covers all of a submitter's attempts here, and counts from when it was asked for. The answer comes after every
+//! One lease covers all of a submitter's attempts here, and counts from the earliest time at which it can have been granted. The answer comes after every
 //! `Stop` and `GiveUp` that was sent before. An attempt starts only while that lease is *fresh*, so that one which a cut has held
 //! up does not start after its replacement. It runs for up to [`LEASE`], after which its submitter may start another.
 //!
@@ -41,6 +41,9 @@ const DEEPEST_LEVEL: u32 = 12;
 /// for the lease instead, so there none covers children until it has had some.
 const CHILDLESS_ATTEMPTS: u32 = 64;
 
+/// One machine's clock gains less than one part in this many on another's. NTP slews each by at most half of a thousandth.
+const CLOCKS_AGREE_TO: u32 = 500;
+
 const FORGOTTEN_REMEMBERED: usize = 4096;
 
 #[derive(Clone, Debug, Default)]
@@ -69,6 +72,8 @@ struct Lease {
     /// Those of the latest extension, and the last attempt that it covers.
     extension: (Ends, AttemptId),
     extension_asked: Time,
+    /// When the latest answer was granted: on the submitter's clock, and at the earliest on this node's.
+    last_grant: Option<(Time, Time)>,
     /// The submitter knows that its attempts may have descendants on other nodes.
     covers_children: bool,
     childless_attempts: u32,
@@ -132,6 +137,21 @@ impl Lease {
     fn extended_end_for(&self, attempt: AttemptId) -> Time {
         let (ends, last) = &self.extension;
         if attempt <= *last { ends.of(attempt) } else { Time::default() }
+    }
+
+    /// The earliest time on this node's clock at which an answer can have been granted. That is after its request, and as long
+    /// after the previous answer as the submitter's clock says. So a submitter that reads its requests late loses nothing.
+    fn date_grant(&mut self, asked: Time, granted: Time, now: Time) -> Time {
+        let earliest = match self.last_grant {
+            Some((previous, _)) if granted < previous => return asked,
+            Some((previous, earliest)) => {
+                let since = granted - previous;
+                asked.max(earliest + (since - since / CLOCKS_AGREE_TO).min(now - earliest))
+            }
+            None => asked,
+        };
+        self.last_grant = Some((granted, earliest));
+        earliest
     }
 
     /// A submitter that has been silent for a whole lease is asked again only once it has been heard.
@@ -209,13 +229,19 @@ impl Leases {
     }
 
     /// A late answer may itself have been held up by a cut. Two in a row show a slow submitter, whose tasks must still start.
-    pub fn on_granted(&mut self, submitter: NodeId, lags_ms: Vec<(AttemptId, u32)>, now: Time) {
+    pub fn on_granted(
+        &mut self,
+        submitter: NodeId,
+        granted: Time,
+        lags_ms: Vec<(AttemptId, u32)>,
+        now: Time,
+    ) {
         let Some(lease) = self.by_submitter.get_mut(&submitter) else { return };
         let Some((asked, covers_children)) = lease.asked.pop_front().filter(|&(at, _)| at >= self.resumed)
         else {
             return;
         };
-        let (is_late, end) = (now - asked >= FRESH_FOR, asked + LEASE);
+        let (is_late, end) = (now - asked >= FRESH_FOR, lease.date_grant(asked, granted, now) + LEASE);
         let is_slow = is_late && lease.late_since.is_some_and(|since| since <= asked);
         lease.fresh_until = if is_slow { now } else { asked } + FRESH_FOR;
         let lagging = |(attempt, lag_ms)| (attempt, lagged(end, lag_ms).max(lease.ends.of(attempt)));
@@ -226,12 +252,13 @@ impl Leases {
     }
 
     pub fn on_extended(&mut self, submitter: NodeId, extension: Extension, now: Time) {
-        let Extension { asked, lag_ms, last, lags_ms } = extension;
+        let Extension { asked, granted, lag_ms, last, lags_ms } = extension;
         let is_valid = (self.resumed..=now).contains(&asked);
         let Some(lease) = self.by_submitter.get_mut(&submitter).filter(|_| is_valid) else { return };
-        let usual = lagged(asked + LEASE, lag_ms);
+        let whole = lease.date_grant(asked, granted, now) + LEASE;
+        let usual = lagged(whole, lag_ms);
         let lagging = |(attempt, lag_ms)| {
-            (attempt, lagged(asked + LEASE, lag_ms).min(usual).max(lease.extended_end_for(attempt)))
+            (attempt, lagged(whole, lag_ms).min(usual).max(lease.extended_end_for(attempt)))
         };
         let lagging = lags_ms.into_iter().map(lagging).collect();
         lease.extension = (Ends { usual: usual.max(lease.extension.0.usual), lagging }, last);
@@ -274,7 +301,7 @@ impl Leases {
             orphan.lease_ends = orphan.lease_ends.earlier_by(slept);
         }
         for lease in self.by_submitter.values_mut() {
-            (lease.fresh_until, lease.late_since) = (now, None);
+            (lease.fresh_until, lease.late_since, lease.last_grant) = (now, None, None);
             lease.ends.bring_forward(slept);
             lease.extension.0.bring_forward(slept);
         }

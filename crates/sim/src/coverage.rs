@@ -30,7 +30,7 @@ impl Coverage {
             Message::StepsEnded { .. } => "message: several steps have ended",
             Message::GiveUp(_) => "message: give up",
             Message::Sweep { .. } => "message: sweep",
-            Message::Lease { lags_ms } if !lags_ms.is_empty() => "message: a lease lags",
+            Message::Lease { lags_ms, .. } if !lags_ms.is_empty() => "message: a lease lags",
             Message::Settled(_) => "message: settled",
             Message::Recall { .. } => "message: recall",
             Message::Stop { how: Stop::EvenIfRunning, .. } => "message: a race has ended",

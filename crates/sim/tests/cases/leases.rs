@@ -73,9 +73,7 @@ fn a_node_drains_while_its_attempts_wait_for_a_paused_submitter() {
     });
 }
 
-/// Open: known-60.
 #[test]
-#[should_panic(expected = "NoFalseDeath")]
 fn a_worker_outlives_its_submitters_falling_far_behind_at_one_stroke() {
     let task = Task::new([sleep(90.0)], vec![value(SMALL, &[])]);
     let (round, span) = (Duration::from_secs(14), Duration::from_secs(60));
