@@ -225,6 +225,18 @@ def test_wait_reports_a_job_that_is_killed_as_its_account_drops_its_user(firm, t
     )
 
 
+@pytest.mark.parametrize("ending", ["os._exit(0)", "time.sleep(600)"])
+def test_a_script_ends_as_killed_however_it_goes_on_after_the_policys_kill(firm, trace, ending):
+    firm.start_head()
+    firm.add_node()
+    job = firm.submit("riskbatch", "nightly", SKIPS_FAILED_TRADES + ending, account="production")
+    trace.wait_for("task")
+    time.sleep(REPORTS_S)
+    firm.rewrite(POLICY.replace("riskbatch", "somebody"))
+    waited = firm.run("olga", "wait", job)
+    assert waited.returncode == 137 and "does not list riskbatch" in waited.stderr
+
+
 def test_control_wait_reports_a_job_that_an_admin_kills(firm, trace):
     kill_a_script_that_skips_errors(firm, trace, lambda: firm.say("olga", "kill", "nightly"))
 
@@ -357,6 +369,13 @@ def submit_and_wait(firm, is_on_standard_input: bool) -> None:
 
 def test_submit_and_wait_take_an_identity_from_standard_input(firm):
     submit_and_wait(firm, is_on_standard_input=True)
+
+
+def test_an_identity_from_a_pipe_serves_a_submission_and_a_second_init(firm):
+    key = folder_with_a_key(firm, "import tenure\nfor _ in 1, 2:\n    tenure.init()\n    tenure.shutdown()\n")
+    for argv in [program("tenure"), "submit", "main.py"], [sys.executable, "main.py"]:
+        done = with_identity(firm, key, True, "sh", "-c", 'cat | "$@"', "sh", *argv)
+        assert done.returncode == 0, done.stderr
 
 
 def test_control_submit_and_wait_take_an_identity_by_its_path(firm):
@@ -776,11 +795,7 @@ OPEN_CASES = {
     "test_a_record_that_waits_on_the_heads_disk_keeps_its_bill_through_a_takeover": "keeper-1",
     "test_a_long_task_is_billed_once_beside_200_tasks_with_names_of_their_own": "keeper-2",
     "test_a_new_head_does_not_bill_a_job_with_400_names_again": "keeper-2",
-    "test_wait_reports_a_job_that_is_killed_as_its_account_drops_its_user": "keeper-3",
-    "test_a_submitted_job_outlives_the_expiry_of_its_nodes_certificate": "keeper-4",
-    "test_a_submitted_job_outlives_the_revocation_of_its_node": "keeper-4?",
     "test_a_key_that_is_given_on_standard_input_is_left_out_of_the_folder": "keeper-5",
-    "test_submit_and_wait_take_an_identity_from_standard_input": "keeper-17",
     "test_a_submitted_script_that_fails_in_its_imports_is_recorded_and_paged": "keeper-6",
     "test_a_job_that_is_lost_while_the_head_restarts_is_paged": "keeper-7",
     "test_a_job_that_is_lost_while_the_head_restarts_is_billed": "keeper-7",
@@ -791,12 +806,9 @@ OPEN_CASES = {
     "test_a_bill_says_that_jobs_were_removed_before_history_days_was_raised": "keeper-11",
     "test_the_next_pool_is_used_when_the_count_of_a_pool_that_had_machines_fails": "keeper-12",
     "test_a_folder_with_the_secret_is_refused_if_the_token_file_has_a_byte_order_mark": "keeper-13",
-    "test_a_head_refuses_a_key_on_standard_input_that_every_user_can_read": "keeper-14",
     "test_a_revocation_ends_a_job_whose_driver_was_paused_before_the_head_restarted": "keeper-15",
     "test_a_user_kills_her_own_job_whose_driver_was_paused_before_the_head_restarted": "keeper-15",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "keeper-16",
-    "test_usage_honours_or_refuses_the_offset_of_a_time_with_milliseconds": "keeper-18",
-    "test_a_drain_takes_a_certificate_that_is_renewed_while_it_waits": "keeper-19",
 }
 
 EXPECTED_ERRORS = {
@@ -804,5 +816,4 @@ EXPECTED_ERRORS = {
     "test_a_revocation_ends_a_job_whose_driver_was_paused_before_the_head_restarted": "for her task to end",
     "test_a_user_kills_her_own_job_whose_driver_was_paused_before_the_head_restarted": "only its own user or an admin",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "for her task to end",
-    "test_a_drain_takes_a_certificate_that_is_renewed_while_it_waits": "certificate has expired",
 }

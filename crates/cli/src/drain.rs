@@ -18,6 +18,7 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 const UNLISTED_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) fn run(names: &[String], cluster: &Cluster) -> Result<()> {
+    let _keys = cluster.credentials.follow()?;
     let mut staying = choose(names, &cluster.status()?.nodes)?;
     let (mut reported, mut last_report) = (String::new(), None::<Instant>);
     let (mut unlisted, mut crashed) = (BTreeMap::new(), Vec::new());

@@ -2,7 +2,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Once;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -145,6 +145,8 @@ fn runs_of_history(cluster: &Cluster) -> Result<Option<String>> {
 
 /// Replaces this process with the Python module, so it returns only if that fails.
 pub(crate) fn hand_over(interpreter: &Path, module: &str, options: &serde_json::Value) -> Result<()> {
-    let error = Command::new(interpreter).args(["-P", "-m", module, &options.to_string()]).exec();
+    let input = tenure_link::identity_as_input()?.map_or_else(Stdio::inherit, Stdio::from);
+    let error =
+        Command::new(interpreter).args(["-P", "-m", module, &options.to_string()]).stdin(input).exec();
     Err(anyhow!("cannot start {}: {error}", interpreter.display()))
 }

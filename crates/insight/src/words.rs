@@ -105,7 +105,12 @@ pub fn date(seconds: f64) -> String {
 /// Reads a day such as `2027-01-08`, or a time as [`date`] writes it. Both are in UTC.
 pub fn parse_date(text: &str) -> Option<f64> {
     let time = if text.contains(':') { text.to_owned() } else { format!("{text}T00:00:00Z") };
-    Some(humantime::parse_rfc3339_weak(&time).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs_f64())
+    // The parser would ignore an offset that follows a fraction of a second.
+    let time = time.strip_suffix("+00:00").or(time.strip_suffix('Z')).unwrap_or(&time);
+    time.rsplit_once('.')
+        .is_none_or(|(_, fraction)| fraction.bytes().all(|it| it.is_ascii_digit()))
+        .then_some(())?;
+    Some(humantime::parse_rfc3339_weak(time).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs_f64())
 }
 
 /// Users' text, without the control characters that a terminal would act on.

@@ -48,8 +48,8 @@ pub use credentials::{Credentials, Follower, PROTOCOL, PythonVersion, Versions, 
 pub use dial::{Absence, DialError, probe};
 pub use head::{HeadError, NodeCall, call_head, serve_as_head};
 pub use identity::{
-    CredentialsError, Identity, Issued, Principal, Role, Voucher, WorkerPass, is_revoked, issue,
-    new_authority, register_script,
+    CredentialsError, Identity, Issued, Principal, PrivateTexts, Role, Voucher, WorkerPass,
+    identity_as_input, is_revoked, issue, new_authority, register_script,
 };
 pub use inbound_lag::InboundLagGauge;
 pub use inquiry::{Inquirer, Interview};

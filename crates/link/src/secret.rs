@@ -17,7 +17,7 @@ use tenure_store::{Team, Trusted};
 const VARIABLE: &str = "TENURE_TOKEN";
 const READABLE_BY_ALL: u32 = 0o004;
 /// Twenty random hex digits are 80 bits, and all but certainly have six different ones.
-const FEWEST_CHARS: usize = 20;
+pub(crate) const FEWEST_CHARS: usize = 20;
 const FEWEST_DISTINCT_CHARS: usize = 6;
 const MOST_LINES: usize = 2;
 
@@ -47,16 +47,16 @@ pub enum SecretError {
 impl Secret {
     /// Space around the token is ignored, so that a file and a variable with the same text agree.
     pub fn new(token: &str) -> Self {
-        Self { text: token.trim_start_matches('\u{feff}').trim().into(), file: None }
+        Self { text: trimmed(token).into(), file: None }
     }
 
     /// `TENURE_TOKEN`, else `~/.config/tenure/token`, which is made on first use.
     pub fn load() -> Result<Self, SecretError> {
-        let token = env::var_os(VARIABLE).unwrap_or_default().to_string_lossy().into_owned();
+        let token = text_of_variable();
         if !token.trim().is_empty() {
             return Self::new(&token).with_few_lines();
         }
-        let path = env::home_dir().ok_or(SecretError::NoHome)?.join(".config/tenure/token");
+        let path = default_file().ok_or(SecretError::NoHome)?;
         Self::from_file(&path, read_or_make(&path))
     }
 
@@ -129,12 +129,30 @@ impl Secret {
     }
 }
 
+/// Without the space around it, or the byte order mark with which some editors start a file.
+pub(crate) fn trimmed(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}').trim()
+}
+
+pub(crate) fn text_of_variable() -> String {
+    env::var_os(VARIABLE).unwrap_or_default().to_string_lossy().into_owned()
+}
+
+pub(crate) fn default_file() -> Option<PathBuf> {
+    Some(env::home_dir()?.join(".config/tenure/token"))
+}
+
 pub(crate) fn read_private(path: &Path) -> io::Result<String> {
     let file = Trusted::open(path, Team::default())?;
-    if file.status().is_file() && file.status().mode() & READABLE_BY_ALL != 0 {
+    check_private(file.status())?;
+    fs::read_to_string(file.by_descriptor())
+}
+
+pub(crate) fn check_private(status: &fs::Metadata) -> io::Result<()> {
+    if status.is_file() && status.mode() & READABLE_BY_ALL != 0 {
         return Err(io::Error::other("every user can read it, so run `chmod o-r` on it, and replace it"));
     }
-    fs::read_to_string(file.by_descriptor())
+    Ok(())
 }
 
 /// The file appears whole or not at all, and of several processes that race to make it, one wins.

@@ -13,7 +13,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tenure_core::{AgentAnswer, NodeId, Report};
+use serde_json::json;
+use tenure_core::{AgentAnswer, JobId, NodeId, Report};
 use tenure_link::{Inquirer, Voucher};
 
 use crate::NodeOptions;
@@ -69,6 +70,15 @@ impl Agent {
         let Some(running) = &mut self.running else { return true };
         running.lines = None;
         running.reader.is_finished() || began.elapsed() >= FINISH_PATIENCE
+    }
+
+    /// The policy has killed this driver's job. If a submitted script ran it, that ends too, however it treats the error.
+    pub fn note_kill_by_policy(&self, job: JobId, by: &str) {
+        if let Some(Running { lines: Some(lines), .. }) = &self.running {
+            let request = json!(["kill_owner_of", {"driver": job.to_string(), "by": by}]);
+            // No request that is relayed has this number, so the answer is dropped.
+            let _ = lines.send(format!("0 member {request}\n"));
+        }
     }
 
     /// An inquirer that is dropped is hung up on.

@@ -117,13 +117,17 @@ impl JobReporter {
             FromLedger::LogSaved { job, until } if self.unsaved.get(job).is_some_and(|at| at <= until) => {
                 self.unsaved.remove(job);
             }
-            FromLedger::Killed { job, by } if self.kills.iter().all(|(known, _)| known != job) => {
+            FromLedger::Killed { job, by } if !self.knows_of_kill(*job) => {
                 self.kills.truncate(KILLS_REMEMBERED - 1);
                 self.kills.push_front((*job, by.clone()));
             }
             FromLedger::Noted(job) => self.of_others.retain(|report| report.job != *job),
             _ => {}
         }
+    }
+
+    pub fn knows_of_kill(&self, job: JobId) -> bool {
+        self.kills.iter().any(|(known, _)| *known == job)
     }
 
     pub fn pass_on(&mut self, report: JobReport) {

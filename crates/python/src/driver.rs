@@ -231,10 +231,15 @@ impl Driver for Postman {
                 format!("This job was killed by {by}{how}. Its tasks have ended and its results are gone.");
             return self.mailbox.close_with(why, JobKilledError::new_err);
         }
-        self.mailbox.close(match why {
+        let text = match why {
             Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
             why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),
-        });
+        };
+        match why {
+            // A submitted script is launched again after this error, since the refusal may be of its node.
+            Stopped::Refused(_) => self.mailbox.close_with(text, ClusterConnectionError::new_err),
+            _ => self.mailbox.close(text),
+        }
     }
 }
 

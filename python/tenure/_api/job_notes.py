@@ -21,12 +21,9 @@ SUPERVISOR = "TENURE_SUPERVISOR"
 INNER_RUNS = "runs-of-the-script"
 """The folder of a job's run that has the runs whose addresses were in its script's folder."""
 
-was_killed = False
-"""Whether `tenure kill` has ended a session of this process."""
-
 _CLOSE, _LEAVE, _UNCONFIRMED, _CONFIRM = True, False, "unconfirmed", "confirmed"
 """What a note says that the script's success is to do with a run."""
-_WORD_OF_KILL, _SAVED = "killed", "saved"
+_WORD_OF_KILL, _SESSION_KILLED, _SAVED = "killed", "session-killed", "saved"
 _POLL_S = 0.01
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
@@ -46,7 +43,7 @@ def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
 def note_launch(address: str, folder: str) -> None:
     """This process has claimed the run, so the script's success closes it."""
     global _launch, _bytes_to_save
-    is_a_subprocess = _path is not None and os.environ.get(SUPERVISOR) != str(os.getppid())
+    is_a_subprocess = _path is not None and not _is_the_script()
     _append(_launch := (address, folder), _UNCONFIRMED if is_a_subprocess else _CLOSE)
     if _path and is_a_subprocess:
         # A script may succeed though this subprocess of its has failed. The C library's handler runs last.
@@ -95,11 +92,22 @@ def leave_run_alone() -> None:
 
 
 def note_end_of_session(is_killed: bool) -> None:
-    global _launch, was_killed
+    global _launch
     if is_killed:
-        was_killed = True
+        if _path and _is_the_script():
+            with contextlib.suppress(OSError):
+                os.mkdir(os.path.join(os.path.dirname(_path), _SESSION_KILLED))
         leave_run_alone()
     _launch = None
+
+
+def was_session_killed(folder_of_notes: Path) -> bool:
+    """Whether the head has killed a job whose driver was the script's own process."""
+    return (folder_of_notes / _SESSION_KILLED).exists()
+
+
+def _is_the_script() -> bool:
+    return os.environ.get(SUPERVISOR) == str(os.getppid())
 
 
 def note_saved(folder_of_notes: Path, size: int) -> None:

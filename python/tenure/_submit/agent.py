@@ -130,6 +130,12 @@ class Agent:
             supervisor.job.require_user(user)
         return max(it.kill(by) for it in unfinished)
 
+    def kill_owner_of(self, driver: str, by: str) -> None:
+        """The node calls it when the policy has killed a job. A driver's id starts with its submission's."""
+        for supervisor in list(self._supervisors.values()):
+            if driver.startswith(supervisor.job.id) and not supervisor.outcome:
+                supervisor.kill(by)
+
     def kill_stored(self, address: str, id: str, by: str, user: str | None = None) -> bool:
         """For a job that no agent knows of, which `tenure wait` would otherwise take up."""
         submission = Submission(address, id)

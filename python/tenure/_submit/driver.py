@@ -124,7 +124,8 @@ class Driver:
     def note(self, status: int) -> exit_note.ExitNote:
         """A script that has succeeded has handled whatever error the note is about."""
         note = exit_note.ExitNote.read(self._note_file)
-        return note._replace(may_pass=note.may_pass and status != 0)
+        was_killed = note.was_killed or job_notes.was_session_killed(self._runs_file.parent)
+        return exit_note.ExitNote(was_killed, may_pass=note.may_pass and status != 0)
 
     def notes_of_runs(self) -> bytes:
         with contextlib.suppress(FileNotFoundError):

@@ -6,7 +6,6 @@ import os
 import sys
 from typing import NamedTuple
 
-from tenure._api import job_notes
 from tenure.exceptions import ClusterConnectionError, JobKilledError, ResumeError
 
 VARIABLE = "TENURE_EXIT_NOTE"
@@ -38,4 +37,4 @@ def _write(path: str, pid: int) -> None:
     may_pass = is_of_the_storage or isinstance(error, ClusterConnectionError)
     if os.getpid() == pid:
         with open(path, "w") as file:
-            json.dump(ExitNote(job_notes.was_killed or isinstance(error, JobKilledError), may_pass), file)
+            json.dump(ExitNote(isinstance(error, JobKilledError), may_pass), file)

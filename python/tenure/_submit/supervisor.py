@@ -6,7 +6,7 @@ import threading
 import time
 from pathlib import Path
 
-from tenure._native import checksum
+from tenure._native import certified_name, checksum
 from tenure._resume.documents import DamagedError
 from tenure._resume.notices import warn
 from tenure._resume.run import LEASE_S, LINGERING_S, Claim
@@ -130,6 +130,7 @@ class Supervisor:
             self.submission.end_now(self._killed)
         elif not (last and self._is_live(last)) and not self._is_abandoned:
             self.submission.job()  # It raises if the folder is not mounted, or has been pruned.
+            certified_name()  # It raises while this node's certificate has expired, and a script would fail.
             not_before = began + LINGERING_S if last and self._launches.may_have_tasks(last) else began
             if last and last.number > self.job.restarts:
                 self.submission.end(last, Outcome(1, "was lost with its machine, and has no restarts left"))

@@ -1,19 +1,21 @@
 //! Where a process gets its keys from. A source can be read again, which is how keys change with no restart.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::{env, fmt};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use tenure_store::{Team, Trusted};
 
-use super::{Principal, Role, voucher};
-use crate::secret::read_private;
+use super::{Principal, Role, private_texts, voucher};
+use crate::secret::{check_private, read_private, trimmed};
 use crate::{Credentials, Secret, SecretError, Versions};
 
 const IDENTITY: &str = "TENURE_IDENTITY";
@@ -21,6 +23,9 @@ const AUTHORITY: &str = "TENURE_AUTHORITY";
 /// In [`IDENTITY`], this comes before the name of a node's socket.
 const ASK_NODE: &str = "node:";
 const MOST_BYTES: u64 = 1 << 20;
+
+/// Standard input can be taken only once, and a process may load its keys many times.
+static STANDARD_INPUT: OnceLock<Result<IdentityFile, String>> = OnceLock::new();
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -56,10 +61,11 @@ pub(crate) enum Source {
     Node(String),
 }
 
+#[derive(Clone)]
 pub(crate) enum IdentityFile {
     Path(PathBuf),
     /// Standard input, which a more privileged process may have opened. What is written into that file later is seen.
-    Open(File),
+    Open(Arc<File>),
     /// Standard input was a pipe.
     Text(String),
 }
@@ -108,7 +114,9 @@ impl Source {
         // A driver may change its directory.
         let absolute = |path: PathBuf| std::path::absolute(&path).unwrap_or(path);
         let identity = if identity == Path::new("-") {
-            IdentityFile::take_standard_input().map_err(|why| unusable("standard input", why))?
+            let taken = STANDARD_INPUT
+                .get_or_init(|| IdentityFile::take_standard_input().map_err(|why| why.to_string()));
+            taken.clone().map_err(|why| unusable("standard input", why))?
         } else {
             IdentityFile::Path(absolute(identity))
         };
@@ -189,7 +197,7 @@ impl IdentityFile {
         let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         if file.metadata()?.is_file() {
-            return Ok(Self::Open(file));
+            return Ok(Self::Open(file.into()));
         }
         io::read_to_string(file.take(MOST_BYTES)).map(Self::Text)
     }
@@ -199,13 +207,38 @@ impl IdentityFile {
             Self::Path(path) => read_private(path)?,
             Self::Text(text) => text.clone(),
             Self::Open(file) => {
-                let mut bytes = vec![0; file.metadata()?.len().min(MOST_BYTES) as usize];
+                let status = file.metadata()?;
+                // Nobody can open a file that has no name, whatever its mode.
+                if status.nlink() > 0 {
+                    check_private(&status)?;
+                }
+                let mut bytes = vec![0; status.len().min(MOST_BYTES) as usize];
                 file.read_exact_at(&mut bytes, 0)?;
                 String::from_utf8(bytes).map_err(io::Error::other)?
             }
         };
+        private_texts::note_identity(&text);
         Ok((certificates(&text)?, private_key(&text)?.secret_der().to_vec()))
     }
+}
+
+/// The standard input for a program that replaces this process, if this one has taken its identity from there.
+pub fn identity_as_input() -> io::Result<Option<File>> {
+    match STANDARD_INPUT.get() {
+        Some(Ok(IdentityFile::Open(file))) => file.try_clone().map(Some),
+        Some(Ok(IdentityFile::Text(text))) => {
+            let mut file = File::from(memfd_create("tenure-identity", MemfdFlags::CLOEXEC)?);
+            file.write_all(text.as_bytes())?;
+            file.rewind().map(|()| Some(file))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// The file that the environment names as the identity, whether or not this process has loaded it.
+pub(super) fn named_identity() -> Option<PathBuf> {
+    let path = PathBuf::from(env::var_os(IDENTITY)?);
+    Some(if path == Path::new("-") { "/proc/self/fd/0".into() } else { path })
 }
 
 impl WorkerPass {
@@ -243,21 +276,16 @@ fn read_authorities(path: &Path) -> io::Result<Vec<Vec<u8>>> {
 }
 
 pub(super) fn certificates(text: &str) -> io::Result<Vec<Vec<u8>>> {
-    let found = CertificateDer::pem_slice_iter(without_mark(text)).map(|it| it.map(|der| der.to_vec()));
+    let found = CertificateDer::pem_slice_iter(trimmed(text).as_bytes()).map(|it| it.map(|der| der.to_vec()));
     let found = found.collect::<Result<Vec<_>, _>>().map_err(|why| damaged(&why))?;
     if found.is_empty() { Err(io::Error::other("it has no certificate in PEM form")) } else { Ok(found) }
 }
 
 pub(super) fn private_key(text: &str) -> io::Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_slice(without_mark(text)).map_err(|why| match why {
+    PrivateKeyDer::from_pem_slice(trimmed(text).as_bytes()).map_err(|why| match why {
         pem::Error::NoItemsFound => io::Error::other("it has no private key in PEM form, with no passphrase"),
         why => damaged(&why),
     })
-}
-
-/// Some editors start a file with a byte order mark, which would hide its first section.
-fn without_mark(text: &str) -> &[u8] {
-    text.trim_start_matches('\u{feff}').as_bytes()
 }
 
 /// The library's own message may quote a line of the key.
