@@ -35,6 +35,8 @@ def job(script, tmp_path):
 STREAM = 'pyarrow.output_stream(own(".gz"))'
 HOLDERS = {
     "cache": f"@functools.cache\ndef stream(): return {STREAM}",
+    "appending": "@functools.cache\ndef stream(): return pyarrow.output_stream("
+    "pyarrow.OSFile(own('.gz'), 'ab'), compression='gzip')",
     "dict": f"OPEN = {{}}\ndef stream():\n    if 0 not in OPEN: OPEN[0] = {STREAM}\n    return OPEN[0]",
     "local": f"""OPEN = []
 tenure.local(__name__ + ".OPEN")
@@ -94,6 +96,14 @@ def test_a_command_that_outlasts_the_end_of_its_input_fails_the_job(job):
 def test_a_crash_is_a_loss_if_it_ends_a_pipe_to_a_command_that_is_no_server(job, output, status):
     program = job(PIPE.format("'gzip'", output), ending=CRASH)
     assert (program.exit_code(), "ExitHandlerError" in program.stderr) == (status, bool(status))
+
+
+def test_a_librarys_server_that_has_a_pipe_for_its_input_does_not_fail_the_job(job, tmp_path, monkeypatch):
+    (packages := tmp_path / "site-packages").mkdir()
+    start = "subprocess.Popen(['sleep', '600'], stdin=subprocess.PIPE)"
+    (packages / "browser.py").write_text(f"import subprocess\ndef start(): {start}")
+    monkeypatch.setenv("PYTHONPATH", str(packages))
+    job("import browser\ndef write(row): browser.start()").succeed()
 
 
 @pytest.mark.parametrize("loop", ["not STOP.wait(0.1): pass", "not STOP.is_set(): time.sleep(0.1)"])

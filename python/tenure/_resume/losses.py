@@ -72,6 +72,7 @@ class Losses:
         self._consumed = collections.defaultdict[str, set[str]](set)
         """By name, the files that have been excused because its tasks removed them."""
         self._tables_seen: dict[str, float] = {}
+        self._row_bounds: dict[str, list[int]] = {}
         self._handlers_files: dict[tuple[str, str], str | None] = {}
 
     def look_before_any_task(self) -> None:
@@ -261,13 +262,12 @@ class Losses:
                 if time.time() >= self._began + _EXIT_WORK_S:
                     return "the worker of one of its tasks was lost before it had run the job's exit handlers"
                 time.sleep(0.1)
-        for path, stored in files:
-            if not FileState.from_json(stored).is_kept_at(
-                path := with_root(without_root(path, root), self._root)
-            ):
-                return (
-                    f"the exit handlers of its tasks' worker have written {path}, which has changed or gone"
-                )
+        for theirs, stored in files:
+            path, state = with_root(without_root(theirs, root), self._root), FileState.from_json(stored)
+            # Another process of that launch may have replaced it, with its own copy of the handler.
+            may_be_replaced = state.kind == WRITTEN and os.path.exists(path) and not self.is_new(path)
+            if not (may_be_replaced or state.is_kept_at(path)):
+                return f"its worker's exit handlers have written {path}, which has changed or gone"
         return None
 
     def _has_lost_rows(self, name: str, launch: str, key: str) -> bool:
@@ -293,18 +293,21 @@ class Losses:
             return
         self._store([key] if not any(now.values()) else [])
         for table, rows_key in self._tables.get(key, {}).items():
-            gone = [now.get(table, 0) <= it for it in self._rows_before_each_name(rows_key)]
+            if rows_key not in self._row_bounds:
+                self._row_bounds[rows_key] = self._rows_before_first_and_last_name(rows_key)
+            gone = [now.get(table, 0) <= it for it in self._row_bounds[rows_key]]
             if gone and all(gone):
                 self._store([rows_key])
             elif any(gone) and is_quiet:
                 raise self._partial_loss(rows_key)
 
-    def _rows_before_each_name(self, rows_key: str) -> list[int]:
+    def _rows_before_first_and_last_name(self, rows_key: str) -> list[int]:
         """It leaves out the names whose rows a later name may have deleted."""
         reports = [(is_saved, it) for is_saved, it in self._records.get(rows_key, {}).values() if it]
         shrunk = [it.modified_ns for _, it in reports if any(last < before for before, last, _ in it.parts)]
         last_shrunk_ns = max(shrunk, default=0)
-        return [min(it.parts)[0] for is_saved, it in reports if is_saved and it.modified_ns > last_shrunk_ns]
+        rows = [min(it.parts)[0] for is_saved, it in reports if is_saved and it.modified_ns > last_shrunk_ns]
+        return [min(rows), max(rows)] if rows else []
 
     def _partial_loss(self, rows_key: str) -> ResumeError:
         path, _, table = with_root(rows_key.removeprefix(runs.ROWS), self._root).partition("\2")

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -19,9 +20,14 @@ from tenure._worker import threads
 from tenure.exceptions import StateError
 
 _MOST_ROUNDS_OF_KILLS = 100
+_PATIENCE_WITH_SERVERS_S = 1
 
-fed: set[subprocess.Popen[Any]] = set()
-"""The commands whose input is a pipe from this worker, until they are known to have ended."""
+fed: dict[subprocess.Popen[Any], bool] = {}
+"""The commands whose input is a pipe from this worker, until they are known to have ended.
+
+Each comes with whether it is a *sink*: the job's own code has started it, and it does not answer on a pipe.
+Any other may be a server, which has nothing to save and may ignore the end of its input.
+"""
 _first_start: tuple[int | None, int] = None, 0
 """The last turn that has started a process, and when it started its first, in the kernel's ticks."""
 
@@ -38,7 +44,11 @@ def watch() -> None:
     def make_and_note(process: subprocess.Popen[Any], /, *args: Any, **kwargs: Any) -> None:
         make(process, *args, **kwargs)
         if process.stdin is not None:
-            fed.add(process)
+            frames = (it for it, _ in traceback.walk_stack(sys._getframe(1)))
+            caller = next(
+                (it for it in frames if it.f_globals.get("__name__") not in ("os", "subprocess")), None
+            )
+            fed[process] = process.stdout is None and bool(caller and threads.is_the_jobs(caller.f_code))
 
     subprocess.Popen.__init__ = make_and_note  # type: ignore[method-assign,assignment]
     add_audit_hook(["subprocess.Popen", "os.fork", "os.forkpty", "os.posix_spawn"], _note_start)
@@ -81,12 +91,17 @@ def kill_those_of_the_task() -> None:
 
 
 def sinks() -> set[subprocess.Popen[Any]]:
-    """The running commands that may be saving what they are fed. One that answers on a pipe is a server."""
-    return {it for it in _running() if it.stdout is None}
+    return {it for it in _running() if fed.get(it)}
 
 
 def _running() -> set[subprocess.Popen[Any]]:
-    return {it for it in fed.copy() if it.poll() is None}
+    """It reaps none, since `asyncio` or the program may be about to ask the kernel how one has ended."""
+    for process in fed.copy():
+        with contextlib.suppress(ChildProcessError):
+            if os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+                continue
+        fed.pop(process, None)
+    return set(fed.copy())
 
 
 def finish_fed(patience_s: int) -> None:
@@ -95,6 +110,7 @@ def finish_fed(patience_s: int) -> None:
         with contextlib.suppress(OSError, ValueError):  # It has ended meanwhile.
             assert process.stdin is not None
             process.stdin.close()
+    threads.wait_for(_running, _PATIENCE_WITH_SERVERS_S)
     if running := threads.wait_for(sinks, patience_s):
         names = ", ".join(sorted(str(it.args) for it in running))
         raise StateError(

@@ -23,7 +23,7 @@ def watch() -> None:
 
     def handle_and_report(process: subprocess.Popen[Any], status: int) -> None:
         handle_status(process, status)
-        leftover_processes.fed.discard(process)
+        leftover_processes.fed.pop(process, None)
         _report(process.pid, status)
 
     subprocess.Popen._handle_exitstatus = handle_and_report  # type: ignore[attr-defined]
