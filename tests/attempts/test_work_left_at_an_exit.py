@@ -114,13 +114,3 @@ def test_a_results_method_uses_a_class_that_the_script_has_defined_again(script)
 
 def test_control_an_arguments_method_uses_a_class_that_the_script_has_defined_again(script):
     assert script(REDEFINING.replace("ARGUMENT", "tenure.get(bond)")).succeed().strip() == "2"
-
-
-OPEN_CASES = {
-<<<<<<< ours
-    "test_an_installed_packages_slow_exit_handler_saves_its_rows": "old-1",
-    "test_a_thread_that_an_import_has_started_saves_the_rows_of_finished_tasks": "old-2",
-=======
-    "test_a_results_method_uses_a_class_that_the_script_has_defined_again": "old-3",
->>>>>>> theirs
-}
