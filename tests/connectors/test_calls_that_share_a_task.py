@@ -695,10 +695,6 @@ def test_control_plugs_19_only_tasks_or_only_graphs(answer, way, has_made_a_task
 
 
 OPEN_CASES = {
-    "test_plugs_14_an_async_generators_timeout_holds_after_a_yield": "plugs-14",
     "test_plugs_15_a_value_goes_through_its_serializer_once[frame-item]": "plugs-15",
     "test_plugs_17_an_items_base_exception_spares_the_others": "plugs-17",
-    "test_plugs_18_an_executor_follows_changes_to_code_and_to_an_enums_value": "plugs-18",
-    "test_plugs_19_each_graph_has_the_script_as_it_is_at_compute[attribute]": "plugs-19",
-    "test_plugs_19_each_graph_has_the_script_as_it_is_at_compute[global]": "plugs-19",
 }

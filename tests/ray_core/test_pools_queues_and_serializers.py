@@ -544,16 +544,11 @@ def test_control_a_few_serializers_have_been_removed(run):
 
 
 OPEN_CASES = {
-    "test_a_time_limit_or_a_group_spans_the_yields_of_an_async_task[merge]": "reports-7",
-    "test_a_time_limit_or_a_group_spans_the_yields_of_an_async_task[sample]": "reports-7",
-    "test_a_pool_gives_no_more_calls_to_an_actor_that_has_died[get_next]": "reports-8",
-    "test_a_pool_gives_no_more_calls_to_an_actor_that_has_died[get_next_unordered]": "reports-8",
     "test_a_module_may_start_the_session_as_it_is_imported": "reports-11",
     "test_tasks_follow_autoreload_of_a_class_that_begins_its_file": "reports-12",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_time_limit_or_a_group_spans_the_yields_of_an_async_task": "still running after",
     "test_a_module_may_start_the_session_as_it_is_imported": "would write a file in native code",
     "test_tasks_follow_autoreload_of_a_class_that_begins_its_file": "StateError",
 }

@@ -19,7 +19,7 @@ from tenure._native import NativeFiles, Signs, Worker, add_audit_hook, open_file
 _Stamp = tuple[int, int, int]
 """A file's inode, size and time of modification."""
 
-_EFFECT = object()
+_EFFECT, _ACTOR = object(), object()
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
 
 _of_call = set[object]()
@@ -64,7 +64,17 @@ def caches_looked_in() -> set[object]:
     return _of_call - {_EFFECT}
 
 
-def note_effect(*_: object) -> None:
+def note_call_to_an_actor() -> None:
+    _note_effect()
+    _of_task.add(_ACTOR)
+
+
+def has_called_an_actor() -> bool:
+    """Such a task is not repeated for any refusal, since it may have taken an item from a queue, say."""
+    return _ACTOR in _of_task
+
+
+def _note_effect(*_: object) -> None:
     _of_call.add(_EFFECT)
     _of_task.add(_EFFECT)
 
@@ -80,10 +90,10 @@ def watch_effects() -> None:
 def _add_hooks() -> None:
     def note_write(path: str, _: str) -> None:
         if "/__pycache__/" not in path and not path.startswith("/dev/"):
-            note_effect()
+            _note_effect()
 
     writes.watch_all(note_write)
-    add_audit_hook([*commands.EVENTS, *_SENDS], note_effect)
+    add_audit_hook([*commands.EVENTS, *_SENDS], _note_effect)
 
 
 def has_had_effect(*, in_any_item: bool) -> bool:
