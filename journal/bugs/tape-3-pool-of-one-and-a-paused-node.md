@@ -16,7 +16,7 @@ From reading: after 3.5 s of silence the owner rebuilds the result like any othe
 
 ## Fix
 
-None yet.
+Two options were tried for the calls of an `Executor(1)`, and the test failed with each: `keep=True` and `max_retries=0`. From reading, the owner must wait for a sole worker's result until its node is declared dead, which is a change in the core.
 
 ## Test
 

@@ -16,8 +16,12 @@ A driver withdraws a call that it has been unable to send for 8 s. `_unless_pend
 
 ## Fix
 
-None yet.
+The queue's actor has `max_task_retries=-1`, so a driver withdraws none of its calls. A read that is tried again gets the same items.
 
 ## Test
 
 `test_a_queues_put_waits_for_a_silent_node` in `tests/connectors/test_reading_through_a_silence.py`. The control, which passes, has a pause of 5 s.
+
+## Cost
+
+None is known.

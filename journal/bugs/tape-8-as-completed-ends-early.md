@@ -16,8 +16,12 @@ It breaks R19 (each handle is yielded once) and C8. The manual says that it "rai
 
 ## Fix
 
-None yet.
+`as_completed` and `Batch.values` return iterators that are no generators, and go on after a provisional error. `ActorPool.map` still ends at its first error.
 
 ## Test
 
 `test_as_completed_goes_on_after_a_provisional_error` in `tests/connectors/test_reading_through_a_silence.py`. The control, which passes, has a pause of 3 s.
+
+## Cost
+
+None is known.
