@@ -10,7 +10,7 @@ A class that is only code is packed with the classes that it names, so its metho
 
 ## Fix
 
-A class that names another of the script's classes is no longer packed. One that names only itself still is, so an old instance's method makes instances of its own class.
+A class that names another of the script's classes is no longer packed, if the script may bind that name again. One that names only itself still is, so an old instance's method makes instances of its own class.
 
 ## Tests
 
@@ -18,4 +18,4 @@ A class that names another of the script's classes is no longer packed. One that
 
 ## Cost
 
-A call with such an argument costs more. [What a fill does](../what-a-fill-does.md) has the figure.
+In a notebook, a call with such an argument costs about three times as much. [What a fill does](../what-a-fill-does.md) has the figure.

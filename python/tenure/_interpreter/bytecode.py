@@ -4,6 +4,7 @@ It relies only on instructions that every supported Python has.
 """
 
 import bisect
+import collections
 import dis
 import functools
 import inspect
@@ -247,6 +248,20 @@ def imports_in(code: CodeType) -> list[str]:
         return []
     steps = (step for it in with_inner(code) for step in dis.get_instructions(it))
     return [it.argval for it in steps if it.opname == "IMPORT_NAME"]
+
+
+@functools.lru_cache(maxsize=16)
+def names_bound_once_by(module: CodeType) -> frozenset[str]:
+    """At its top level and outside any loop, with no function that could bind them again."""
+    steps = [*dis.get_instructions(module)]
+    loops = [range(it.argval, it.offset) for it in steps if "BACKWARD" in it.opname and it.opcode in _JUMPS]
+    stores = [it for it in steps if it.opname == "STORE_NAME"]
+    counts = collections.Counter(it.argval for it in stores)
+    once = {
+        it.argval for it in stores if counts[it.argval] == 1 and not any(it.offset in each for each in loops)
+    }
+    is_open = not {"exec", "globals"}.isdisjoint(names_in(module))
+    return frozenset() if is_open else frozenset(once - globals_assigned_by(module))
 
 
 @functools.lru_cache(maxsize=4096)

@@ -4,11 +4,13 @@ In a worker each function has its own copy, so no module can be it. Its `__main_
 """
 
 import sys
+import threading
 import traceback
 from collections.abc import Callable, Iterable
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from tenure._interpreter import bytecode
 from tenure._interpreter.reducers import REGISTERED
 
 _run_by_a_tool: dict[str, Any] | None = None
@@ -28,6 +30,21 @@ def note_start_of_driver() -> None:
 
 def script_globals() -> dict[str, Any]:
     return _run_by_a_tool or getattr(sys.modules.get("__main__"), "__dict__", {})
+
+
+def running_script() -> CodeType | None:
+    top = sys._current_frames().get(threading.main_thread().ident or 0)
+    frames = [it for it, _ in traceback.walk_stack(top) if it.f_globals is script_globals()] if top else []
+    # It may be this very frame, and that cycle would keep the callers' handles until a collection.
+    del top
+    return frames[-1].f_code if frames else None
+
+
+def may_bind_again(name: str) -> bool:
+    """Only a driver that runs a file can rule that out. A notebook's next cell may define anything."""
+    if "__file__" not in script_globals() or hasattr(sys, "ps1") or sys.flags.inspect:
+        return True
+    return (script := running_script()) is None or name not in bytecode.names_bound_once_by(script)
 
 
 def may_be_sentinel(kind: Any) -> bool:

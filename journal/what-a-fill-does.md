@@ -1,0 +1,60 @@
+# What a fill does
+
+## The problem
+
+Caches last from task to task, and the runtime took a fill to have no effect but its entry. Ordinary pricing code showed otherwise (pricer-1 to pricer-9).
+A fill emptied a report, moved the task's random stream, or was keyed by a count that the worker then undid. A clearing went unseen, and an undo left a QuantLib handle linked to the last scenario's curve.
+
+## The decision
+
+Five rules, none of which has a list of functions' names.
+
+1. **A fill for a key that the caller has is a repeat.** It may change no file and no rows of SQLite, and its result is compared as it ends (`surroundings/fills.py`).
+2. **A clearing is seen at the type** (`clearings.rs`). A task's clearing goes to its children as a number that follows from its lineage.
+3. **A fill has random streams of its own**, which follow from the job, the cache, its clearings and the key (`draws/of_fills.py`).
+4. **An entry lasts only if its key's equality covers the whole key** (`surroundings/cache_keys.py`).
+5. **No variable is undone alone after a command to an object that cannot be read** (`digests/commands.py`).
+
+## What lost in the study
+
+| Rule | Why it lost |
+|---|---|
+| Only a task that has changed nothing may leave an entry. | Seven of twelve sound programs became 35 to 180 times slower, and pricer-4 was still wrong. |
+| One guard for imports, set-ups and fills. | The manual tells imports and set-ups to append to logs. |
+| A fill that draws raises. | It refuses a cached `SVC().fit`. |
+| A variable that differs is sent, or ignored, with no declaration. | Of five set-ups that leave a trace, one to five became silently wrong. |
+| No variable is undone beside any opaque object. | Any setting beside a curve or a connection cost a worker for each task. |
+
+## Where this departs from the prototype
+
+- **The prototype gave equal objects the same numbers.** A property's streams followed from its name alone, so two models in a list would have had one table of shocks. An object is now known by its place in its variable, and so is a factory's cache. An object with no such place gets no streams, and an entry for which it has drawn does not last.
+- **A cleared cache draws other numbers**, as in a plain loop. So the count of clearings is part of the seed.
+- **A module's generator with no seed gets a fill's stream too.** The prototype raised for it.
+- **A key is read only if a checksum of its numbers and strings matches one of the caller's.** A method's key has `self`, which may lead to a whole market, and the prototype read that at every miss.
+- **A repeat may open a file with `"r+"`.** Refusing that failed three tests in which a memo maps a shared file.
+- **Only the 256 oldest constant results of a script's cache are compared.** With all of them, a driver that keeps filling the cache would send the function again at each call, with ever more digests.
+- **A dropped `cached_property` is found in the code.** The study left that open, since to drop an absent value leaves no trace. A property that code in use may drop now ends with its task. A wrong guess costs only time.
+- **The hook around a miss is native**, so a cached function recurses as deeply as before.
+
+For old-3, the first fix unpacked every argument's class that names another of the script's classes. Such a call then took 1,420 to 1,755 µs of CPU, against 445 to 655.
+A class is now unpacked only if the script may bind that name again, which is always so in a notebook. One run of a script then gave 620 µs.
+
+## What it costs
+
+The figures are from three alternating runs on four cores of a busy machine, with Python 3.11. The newer build also has the other changes of that day.
+
+| | 1acf5991 | Now |
+|---|---|---|
+| A miss in a module's `functools.cache`, in µs of CPU | 8.9 to 12.7 | 29.3 to 30.7 |
+| A call with a dataclass, beside a mutable global, in µs of CPU | 370 to 670 | 520 to 825 |
+| An empty call, in µs of CPU | 19 to 23 | 24 to 30 |
+
+So a task that does little but miss in a cache is up to three times slower. Most of that is Python's work of saving and starting two generators, which `Twister` could do natively.
+
+## What is left
+
+- A repeat's command, its request to a server, and its write through a connection that was opened outside any guard.
+- A task's clearing does not reach tasks that others submit (pricer-6).
+- A fill beside threads that run the job's code gets no streams. If it draws, each task computes the entry for itself.
+- A count that names a file, and a key of a cache that is declared `local`.
+- A command that is a free function, and a library's static state (known-25).
