@@ -30,6 +30,7 @@ __all__ = [
     "ObjectRef",
     "Outline",
     "Parts",
+    "PrivateTexts",
     "Sharing",
     "Shortcuts",
     "Signs",
@@ -467,6 +468,12 @@ class Fence:
     def enter(self) -> None: ...
     def watch(self, script: int, lease_s: float | None) -> None: ...
     def close(self, has_succeeded: bool) -> None: ...
+
+@final
+class PrivateTexts:
+    def __new__(cls) -> PrivateTexts: ...
+    def is_copied_in(self, path: str) -> bool: ...
+    def parts(self) -> list[bytes]: ...
 
 @final
 class ListingWatch:

@@ -791,29 +791,12 @@ def test_control_a_drain_takes_a_certificate_that_was_renewed_before_it(firm, tr
 
 
 OPEN_CASES = {
-    "test_a_record_that_waits_on_the_heads_disk_keeps_its_bill_through_a_restart": "keeper-1",
-    "test_a_record_that_waits_on_the_heads_disk_keeps_its_bill_through_a_takeover": "keeper-1",
-    "test_a_long_task_is_billed_once_beside_200_tasks_with_names_of_their_own": "keeper-2",
-    "test_a_new_head_does_not_bill_a_job_with_400_names_again": "keeper-2",
-    "test_a_key_that_is_given_on_standard_input_is_left_out_of_the_folder": "keeper-5",
     "test_a_submitted_script_that_fails_in_its_imports_is_recorded_and_paged": "keeper-6",
-    "test_a_job_that_is_lost_while_the_head_restarts_is_paged": "keeper-7",
-    "test_a_job_that_is_lost_while_the_head_restarts_is_billed": "keeper-7",
-    "test_a_node_that_drains_while_the_head_restarts_has_its_work_billed": "keeper-9",
-    "test_a_node_that_drains_while_the_head_restarts_is_not_missing": "keeper-9",
-    "test_a_job_is_billed_for_its_work_after_260_other_jobs_have_used_its_node": "keeper-8",
-    "test_a_past_hours_bill_stays_with_its_account_when_the_policy_gains_a_default": "keeper-10",
-    "test_a_bill_says_that_jobs_were_removed_before_history_days_was_raised": "keeper-11",
     "test_the_next_pool_is_used_when_the_count_of_a_pool_that_had_machines_fails": "keeper-12",
-    "test_a_folder_with_the_secret_is_refused_if_the_token_file_has_a_byte_order_mark": "keeper-13",
-    "test_a_revocation_ends_a_job_whose_driver_was_paused_before_the_head_restarted": "keeper-15",
-    "test_a_user_kills_her_own_job_whose_driver_was_paused_before_the_head_restarted": "keeper-15",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "keeper-16",
 }
 
 EXPECTED_ERRORS = {
     "test_the_next_pool_is_used_when_the_count_of_a_pool_that_had_machines_fails": "GetTimeoutError",
-    "test_a_revocation_ends_a_job_whose_driver_was_paused_before_the_head_restarted": "for her task to end",
-    "test_a_user_kills_her_own_job_whose_driver_was_paused_before_the_head_restarted": "only its own user or an admin",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "for her task to end",
 }

@@ -174,7 +174,7 @@ def test_old_jobs_are_removed_and_files_that_cannot_be_read_are_named_and_kept(c
     old.write_text(json.dumps(records[0] | {"until": time.time() - 31 * 86_400}))
     long.write_text(json.dumps(records[1] | {"until": time.time() - 86_400}))
     damaged.write_text(damaged.read_text()[:100])
-    newer.write_text(json.dumps({"format": 4}))
+    newer.write_text(json.dumps({"format": 1000}))
     keep_history(cluster, folder)
     cluster.connect()
     eventually(lambda: not old.exists(), "the old job to be removed")

@@ -187,21 +187,22 @@ async fn converse(call: NodeCall, connection: ConnectionId, post: Post, lobby: &
     let deliver = |message| {
         let event = match vet(message) {
             None => None,
+            Some(ToHead::Ledger(ToLedger::HaveLeft(nodes))) => Some(Inbound::Farewells(nodes)),
             Some(ToHead::Ledger(message)) => {
                 // The verdict is what ends the job on the nodes, so a kill works even if the driver is paused.
                 let verdict = if let ToLedger::Kill { driver, .. } = message {
-                    Some(HeadEvent::Gone(driver))
+                    Some(Inbound::Event(HeadEvent::Gone(driver)))
                 } else {
                     None
                 };
                 lobby.ledger.on_message(message, &caller);
                 verdict
             }
-            Some(message) => Some(HeadEvent::Received(connection, message)),
+            Some(message) => Some(Inbound::Event(HeadEvent::Received(connection, message))),
         };
         async move {
             if let Some(event) = event {
-                tell(Inbound::Event(event)).await;
+                tell(event).await;
             }
         }
     };

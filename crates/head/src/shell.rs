@@ -12,8 +12,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::election::Deposed;
 use tenure_core::timing::{HEAD_SILENCE, LONGEST_CUT, REMEMBRANCE};
 use tenure_core::{
-    ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, Origin, Peer,
-    RosterRecord, TermId, Time, Verdict,
+    ConnectionId, FromHead, Head, HeadConfig, HeadEffect, HeadEvent, Incarnation, Member, NodeId, Origin,
+    Peer, RosterRecord, TermId, Time, Verdict,
 };
 use tenure_link::{Absence, Credentials, InboundLagGauge};
 use tokio::runtime::Handle;
@@ -45,6 +45,7 @@ pub(crate) enum Inbound {
         taken: oneshot::Sender<()>,
     },
     Event(HeadEvent),
+    Farewells(Vec<NodeId>),
     Probed {
         node: Incarnation,
         absence: Option<Absence>,
@@ -148,6 +149,7 @@ impl Shell {
                 }
                 self.core.handle(self.now(), event);
             }
+            Inbound::Farewells(nodes) => nodes.into_iter().for_each(|node| self.core.note_farewell(node)),
             Inbound::Probed { node, absence } => {
                 self.probing.remove(&node);
                 match absence {

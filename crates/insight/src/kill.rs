@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tenure_core::{JobId, NodeId, Profile, ToLedger, Verdict};
+use tenure_core::{Incarnation, JobId, NodeId, OWNER_UNKNOWN, Profile, ToLedger, Verdict};
 
 use crate::survey::is_a_submissions_id;
 use crate::{Error, Survey};
@@ -87,9 +87,21 @@ impl Survey {
         let mut has_killed_a_driver = false;
         for job in drivers.into_iter().filter(|_| !matches!(recorded, Some(Ok(false)))) {
             let driver = self.member(job.driver()).expect("it was found in the roster").peer.incarnation;
-            has_killed_a_driver |= self.ask_ledger::<bool>(ToLedger::Kill { driver, by: by.to_owned() })?;
+            has_killed_a_driver |= self.kill_driver(driver, by)?;
         }
         recorded.unwrap_or(Ok(has_killed_a_driver))?.then_some(id).ok_or_else(no_such_job)
+    }
+
+    fn kill_driver(&self, driver: Incarnation, by: &str) -> Result<bool, Error> {
+        let deadline = Instant::now() + MEMORY_PATIENCE;
+        loop {
+            match self.ask_ledger(ToLedger::Kill { driver, by: by.to_owned() }) {
+                Err(why) if why.to_string().contains(OWNER_UNKNOWN) && Instant::now() < deadline => {
+                    thread::sleep(RETRY_AFTER);
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Returns false unless the storage has such a job with no outcome.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{fmt, io};
 
-use futures_util::{StreamExt, future, stream};
+use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{
@@ -115,14 +115,18 @@ impl Cluster {
     /// Gives the head a driver's last report. If none has saved it in time, these nodes keep it until one has.
     pub fn report_end(&self, report: &JobReport, witnesses: &[Peer]) {
         let (Self { heads, credentials }, report) = (self, || Box::new(report.clone()));
-        let leave_with = async |&peer| {
-            Interview::open(peer, heads, credentials).await.ok()?.ask(&Inquiry::PassOn(report())).await.ok()
-        };
         let tell = async {
             let told =
                 timeout(END_PATIENCE, tenure_link::ask_ledger(ToLedger::Ended(report()), heads, credentials));
             if !matches!(told.await, Ok(Ok(is_saved)) if is_saved == "true") {
-                let _ = timeout(END_PATIENCE, future::join_all(witnesses.iter().map(leave_with))).await;
+                Interview::leave_with(
+                    witnesses,
+                    &[Inquiry::PassOn(report())],
+                    heads,
+                    credentials,
+                    END_PATIENCE,
+                )
+                .await;
             }
         };
         let _ = runtime().map(|runtime| runtime.block_on(tell));

@@ -5,6 +5,7 @@
 use std::io;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tenure_core::{Inquiry, Peer, Report};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -51,6 +52,9 @@ pub(crate) async fn serve(wire: Wire, post: Post, us: &Credentials) -> io::Resul
         {
             return Err(io::Error::other("it has reported a job in another user's name"));
         }
+        if caller.is_some() && matches!(inquiry, Inquiry::Farewell(_)) {
+            return Err(io::Error::other("only a node says farewell"));
+        }
         let rank = match caller {
             Some(it) if us.access().is_some_and(|access| it.is_admin(&access)) => {
                 format!("admin/{}", it.principal.name)
@@ -74,6 +78,24 @@ impl Interview {
             Err(DialError::Unreachable(_)) => Self::open_through_head(node, heads, us).await,
             connected => Self::greet(Transport::direct(connected?), node, us).await,
         }
+    }
+
+    /// Leaves a process's last words with each of these nodes, for the next head. It gives up after `patience`.
+    pub async fn leave_with(
+        witnesses: &[Peer],
+        words: &[Inquiry],
+        heads: &Heads,
+        us: &Credentials,
+        patience: Duration,
+    ) {
+        let tell = async |&peer| {
+            let mut interview = Self::open(peer, heads, us).await.ok()?;
+            for word in words {
+                interview.ask(word).await.ok()?;
+            }
+            Some(())
+        };
+        let _ = timeout(patience, join_all(witnesses.iter().map(tell))).await;
     }
 
     pub async fn open_through_head(node: Peer, heads: &Heads, us: &Credentials) -> Result<Self, DialError> {

@@ -20,6 +20,8 @@ pub(crate) struct Spans {
     /// A span keeps only a template's name, since its code may be large. The number is its row in `efforts`.
     labels: Map<TemplateId, (Arc<Label>, usize)>,
     efforts: Map<JobId, JobEffort>,
+    /// What has ended since the shell last took it for the bills. Nothing is kept for a shell that never does.
+    unbilled: Option<Map<TemplateId, (Arc<Label>, Effort)>>,
 }
 
 #[derive(Clone, Default)]
@@ -83,8 +85,12 @@ impl Spans {
             (Label::of(template), self.efforts.entry(template.job.id).or_default().row_of(&template.name))
         });
         let job = self.efforts.get_mut(&label.job).expect("the labels are cleared when a job is dropped");
-        job.by_name[*row].1 +=
+        let effort =
             Effort { runs: 1, busy_us: stint.took_us(), ..Effort::of_holding(&template.needs, held) };
+        job.by_name[*row].1 += effort;
+        if let Some(unbilled) = &mut self.unbilled {
+            unbilled.entry(template.id).or_insert_with(|| (label.clone(), Effort::default())).1 += effort;
+        }
         job.last_ran = stint.until;
         self.ended.push((stint, label.clone()));
         if self.efforts.len() > JOBS {
@@ -94,6 +100,10 @@ impl Spans {
                 self.labels.clear();
             }
         }
+    }
+
+    pub fn take_unbilled(&mut self) -> impl Iterator<Item = (Arc<Label>, Effort)> + use<> {
+        std::mem::take(self.unbilled.get_or_insert_default()).into_values()
     }
 
     /// Newest first.

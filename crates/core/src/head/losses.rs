@@ -16,12 +16,15 @@ pub(super) struct Losses {
     by_host: BTreeSet<(String, u64, NodeId)>,
     by_cpu: BTreeSet<(u64, u64, NodeId)>,
     count: u64,
+    /// Those that are known to have left by choice, and have no verdict yet.
+    leavers: BTreeSet<NodeId>,
 }
 
 impl Losses {
     pub fn on_died(&mut self, node: NodeId, roster: &Roster) {
-        if let Some(profile) =
-            roster.get(node).and_then(|dead| dead.profile.as_ref()).filter(|it| !it.has_driver)
+        if !self.leavers.remove(&node)
+            && let Some(profile) =
+                roster.get(node).and_then(|dead| dead.profile.as_ref()).filter(|it| !it.has_driver)
         {
             self.excuse(node);
             self.all.insert(node, (self.count, profile.clone()));
@@ -29,6 +32,12 @@ impl Losses {
             self.by_cpu.insert((profile.resources.cpu, self.count, node));
             self.count += 1;
         }
+    }
+
+    /// It has said goodbye to another node, while there was no head.
+    pub fn on_farewell(&mut self, node: NodeId, roster: &Roster) {
+        self.excuse(node);
+        self.leavers.extend((!roster.is_dead(node)).then_some(node));
     }
 
     /// It has said goodbye, or has come back.

@@ -214,6 +214,11 @@ impl Head {
         }
     }
 
+    /// That node has left by choice, so the status is not to call it missing. Nothing else follows from this.
+    pub fn note_farewell(&mut self, node: NodeId) {
+        self.losses.on_farewell(node, &self.roster);
+    }
+
     /// Does the work that is due, appends the effects, and says when to be called next at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<HeadEffect>) -> Time {
         if now >= self.liveness.ticked() + TICK {

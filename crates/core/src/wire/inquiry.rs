@@ -28,10 +28,12 @@ pub enum Inquiry {
         request: String,
         may_start: bool,
     },
-    /// The last report of a driver that cannot reach a head. The node keeps it until one has it.
+    /// The last report of a driver or a node that cannot reach a head. The node keeps it until one has it.
     PassOn(Box<crate::JobReport>),
     /// The stacks of a few workers that are running tasks, sampled for so many seconds. `Report::Stack` answers it.
     Samples(Option<JobId>, u32),
+    /// This node is leaving by choice, and cannot tell a head so.
+    Farewell(crate::NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

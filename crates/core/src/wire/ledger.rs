@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Effort, Incarnation, JobId, Moment, NodeId, Progress};
+use crate::{Access, Effort, Incarnation, JobId, Moment, NodeId, Progress, Verdict};
 
 /// The name under which tasks are counted once their job has too many others.
 pub const OTHER_TASKS: &str = "(other tasks)";
@@ -28,6 +28,8 @@ pub enum ToLedger {
     SavedLog { job: JobId, task: Option<String>, lines: u32 },
     /// A page of what the jobs in the history have used. `after` comes from the page before.
     Charges { after: Option<String> },
+    /// These nodes have told the sender that they were leaving by choice, when they could tell no head.
+    HaveLeft(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,8 +42,8 @@ pub enum FromLedger {
     SavesLogs(bool),
     /// The history has all that the job had printed on this node by that date.
     LogSaved { job: JobId, until: Moment },
-    /// The head has saved the last report of this job, which the node had passed on.
-    Noted(JobId),
+    /// The head has saved a report that wanted a receipt, or that the node had passed on.
+    Noted(Receipt),
     /// With certificates, it comes first on each member's connection, and again when the policy changes.
     Access(Arc<Access>),
     /// The caller's certificate does not allow what it has just asked, for this reason.
@@ -52,8 +54,12 @@ pub enum FromLedger {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobReport {
     pub job: JobId,
-    /// Only the driver's own report has this. Another node may pass that on.
+    /// A report that comes from another node than this part's has been passed on.
+    pub part: Part,
+    /// The driver gives it, and so does each node that has run the job's tasks.
     pub description: Option<JobDescription>,
+    /// What such a node's roster says of the driver, which may never call this head.
+    pub driver: Option<(Incarnation, Option<Verdict>)>,
     /// Other nodes give it only to tell a new head of a kill.
     pub outcome: Option<JobOutcome>,
     /// By the tasks' name.
@@ -62,6 +68,33 @@ pub struct JobReport {
     pub printed_at: Option<Moment>,
     /// Those lines are to be saved now, since the node is about to leave, or its log is filling up.
     pub is_log_urgent: bool,
+    /// The node expects no more work in this part, and keeps it until a head has saved it.
+    pub wants_receipt: bool,
+}
+
+/// Some of a job's work on one node. Its counts only rise, and a job's bill is the sum of its parts.
+///
+/// A node forgets a part once the driver is dead and a head has saved it. If the driver comes back, another part begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Part {
+    pub node: NodeId,
+    /// From 1. A report that has no work has 0.
+    pub number: u64,
+}
+
+/// Names a part, and how far it had got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    pub job: JobId,
+    pub part: Part,
+    pub busy_us: u64,
+}
+
+impl JobReport {
+    pub fn receipt(&self) -> Receipt {
+        let busy_us = self.functions.iter().map(|(_, it)| it.effort.busy_us).fold(0, u64::saturating_add);
+        Receipt { job: self.job, part: self.part, busy_us }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

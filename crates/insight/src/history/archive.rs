@@ -17,6 +17,7 @@ use crate::words;
 
 /// So many old records are looked at in one step, between which newer ones are saved.
 const PRUNED_AT_ONCE: usize = 8;
+const REMOVALS: &str = "removed-before";
 const RECORDS_IN_A_PAGE: usize = 128;
 /// A search lists the records again once the last listing is so many times as old as it took, since a backup may have
 /// been restored.
@@ -181,7 +182,12 @@ impl Archive {
             .copied()
             .collect();
         for key in old {
-            if self.read(&[key])?.records.pop().is_some_and(|record| record.until < cutoff) {
+            // Work that was saved late is billed in a later hour than the job's end.
+            let last_use = |record: Record| record.until.max(record.billed.last_hour() as f64);
+            if let Some(last_use) = self.read(&[key])?.records.pop().map(last_use).filter(|&it| it < cutoff) {
+                if last_use >= self.removed_before()? {
+                    self.mark_removal(cutoff)?;
+                }
                 // The record goes last, since nothing else leads to the log.
                 self.storage.remove(&format!("logs/{}", key.job))?;
                 self.storage.remove(&key.path_of_end())?;
@@ -191,6 +197,23 @@ impl Archive {
             self.pruned_to = key;
         }
         Ok(())
+    }
+
+    /// Every job that has been removed ended before this time. It is zero if none has been.
+    pub fn removed_before(&mut self) -> io::Result<f64> {
+        Ok(self.removal_marks()?.into_iter().max().unwrap_or_default() as f64)
+    }
+
+    /// The time is a file's name, so that a head which keeps more days cannot overwrite a later one.
+    fn mark_removal(&mut self, cutoff: f64) -> io::Result<()> {
+        let cutoff = cutoff.ceil() as u64;
+        self.write(&format!("{REMOVALS}/{cutoff}"), "")?;
+        let mut earlier = self.removal_marks()?.into_iter().filter(|&it| it < cutoff);
+        earlier.try_for_each(|it| self.storage.remove(&format!("{REMOVALS}/{it}")))
+    }
+
+    fn removal_marks(&mut self) -> io::Result<Vec<u64>> {
+        Ok(self.storage.names(REMOVALS)?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
     fn write(&mut self, path: &str, text: &str) -> io::Result<()> {

@@ -237,15 +237,16 @@ impl Keeper {
         self.term.map_or(Ok(()), |_| self.archive.prune(self.kept_since()))
     }
 
-    /// Saves a record that this head or an earlier one has spooled, unless the history has a later one.
-    fn save_spooled(&mut self, job: JobId, mut record: Record) -> io::Result<()> {
+    /// Adds a record that this head or an earlier one has spooled to what the history has of the job.
+    fn save_spooled(&mut self, job: JobId, spooled: Record) -> io::Result<()> {
         self.follow_changes()?;
-        let is_later = |saved: &Record| {
-            saved.state.is_final() || (!record.state.is_final() && saved.until >= record.until)
+        let saved = self.archive.saved(job, &spooled)?;
+        let mut record = match saved.clone() {
+            Some(saved) => saved.joined_with(spooled),
+            None => spooled,
         };
-        let saved = self.archive.saved(job, &record)?;
-        if !saved.as_ref().is_some_and(is_later) {
-            record.bill(saved.map(|it| it.billed).unwrap_or_default());
+        record.bill();
+        if saved.as_ref() != Some(&record) {
             self.archive.save(job, &record)?;
             // If this head knows more of the job, it saves that in the next round.
             self.entries.lock().entry(job).and_modify(|entry| entry.saved = None);
@@ -284,7 +285,9 @@ impl Keeper {
         let (Found { records, mut troubles }, next) = self.archive.page(after)?;
         let charge = |record| Charge::try_from(record).map_err(|why| troubles.push(why)).ok();
         let charges = records.into_iter().filter_map(charge).collect();
-        Ok(Charges { charges, troubles, next, kept_since: self.kept_since() })
+        // An earlier head, or another cluster's, may have kept less.
+        let removed_before = self.archive.removed_before()?;
+        Ok(Charges { charges, troubles, next, kept_since: self.kept_since().max(removed_before) })
     }
 
     fn kept_since(&self) -> f64 {
@@ -318,16 +321,18 @@ impl Keeper {
             entries.lock().entry(job).and_modify(|entry| entry.adopt(saved));
         }
         let made = Instant::now();
-        let snapshot = |entry: &Entry| Some((entry.record(job)?, entry.metering.clone()));
-        let Some((mut record, metering)) = entries.lock().get(&job).and_then(snapshot) else {
+        let snapshot = |entry: &Entry| Some((entry.whole_record(job)?, entry.receipts.clone()));
+        let Some((mut record, receipts)) = entries.lock().get(&job).and_then(snapshot) else {
             return Ok(());
         };
-        record.bill(metering);
+        record.bill();
         self.archive.save(job, &record)?;
         entries.lock().entry(job).and_modify(|entry| {
             entry.saved = Some((made, record.state));
             entry.metering.merge(record.billed);
+            entry.receipts.retain(|it| !receipts.contains(it));
         });
+        receipts.into_iter().for_each(|(node, it)| self.members.tell(node, FromLedger::Noted(it)));
         Ok(())
     }
 

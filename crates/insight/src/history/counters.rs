@@ -27,7 +27,7 @@ pub(crate) struct AccountCounters {
 pub(super) struct Counted {
     /// `None` until the work that an earlier head has counted is known.
     pub work: Option<Totals>,
-    has_ended: bool,
+    pub has_ended: bool,
 }
 
 impl Counters {

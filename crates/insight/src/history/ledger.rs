@@ -120,10 +120,12 @@ impl Ledger {
             ToLedger::Reports(node, reports) => self.on_reports(node, reports, caller),
             ToLedger::Ended(report) => {
                 let job = report.job;
-                self.entries.update(job, |entry| entry.on_report(job.driver(), *report));
+                self.entries.update(job, |entry| entry.on_report(*report));
                 tokio::spawn(async move { answer(&later, &ledger.save(job).await) });
             }
             ToLedger::Kill { driver, by } => answer(caller, &self.kill(JobId::of_driver(driver.node), by)),
+            // It is for the roster.
+            ToLedger::HaveLeft(_) => {}
             ToLedger::Recent => {
                 tokio::task::spawn_blocking(move || answer(&later, &ledger.entries.records()));
             }
@@ -187,15 +189,22 @@ impl Ledger {
             send(caller, FromLedger::SavesLogs(self.archivist.is_some()));
         }
         for report in reports {
-            if report.description.is_some() && report.job.driver() != node {
-                self.on_passed_on(report, caller);
-                continue;
-            }
-            let (job, knows_of_kill) = (report.job, matches!(report.outcome, Some(JobOutcome::Killed(_))));
+            let (job, is_passed_on) = (report.job, report.part.node != node);
+            let knows_of_kill = is_passed_on || matches!(report.outcome, Some(JobOutcome::Killed(_)));
+            let is_word_of_kill = report.outcome.is_some() && report.part.node != job.driver();
+            let receipt = (report.wants_receipt || is_passed_on).then(|| report.receipt());
             let (was_killed, killer) = self.entries.update(job, |entry| {
                 let was_killed = entry.killer().is_some();
-                if !(was_killed && knows_of_kill && node != job.driver()) {
-                    entry.on_report(node, report);
+                if !(was_killed && is_word_of_kill) {
+                    entry.on_report(report);
+                }
+                // The node repeats the report until the history has it, so that it outlives this head.
+                match receipt {
+                    Some(it) if self.archivist.is_some() && entry.is_described() => {
+                        entry.receipts.insert((node, it));
+                    }
+                    Some(it) => send(caller, FromLedger::Noted(it)),
+                    None => {}
                 }
                 (was_killed, entry.killer().map(String::from))
             });
@@ -210,18 +219,6 @@ impl Ledger {
         if tidied.is_none_or(|at| at.elapsed() >= TIDY_EVERY) {
             *tidied = Some(Instant::now());
             self.tidy();
-        }
-    }
-
-    /// The node repeats a driver's last report until the history has it, so that it outlives this head.
-    fn on_passed_on(&self, report: JobReport, caller: &Connection) {
-        let job = report.job;
-        let is_saved = self.entries.update(job, |entry| {
-            entry.on_report(job.driver(), report);
-            entry.saved.is_some_and(|(_, state)| state == entry.state())
-        });
-        if is_saved || self.archivist.is_none() {
-            send(caller, FromLedger::Noted(job));
         }
     }
 
@@ -280,10 +277,11 @@ impl Ledger {
         entries.retain(|_, entry| entry.is_described() || entry.killer().is_some() || !is_quiet(entry));
         let mut ended = Vec::new();
         for (&job, entry) in entries.iter_mut().filter(|(_, entry)| entry.state().has_ended()) {
-            if is_quiet(entry) {
+            let is_unsaved = self.archivist.is_some() && entry.is_due_to_be_saved();
+            if is_quiet(entry) && !is_unsaved {
                 entry.compact();
             }
-            ended.push((entry.changed, job, self.archivist.is_some() && entry.is_due_to_be_saved()));
+            ended.push((entry.changed, job, is_unsaved));
         }
         ended.sort_unstable();
         for (place, (_, job, is_unsaved)) in ended.into_iter().rev().enumerate() {

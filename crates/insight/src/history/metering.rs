@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tenure_core::Part;
 
 pub const SECONDS_IN_AN_HOUR: u64 = 3600;
 
@@ -13,9 +14,9 @@ pub const SECONDS_IN_AN_HOUR: u64 = 3600;
 pub(crate) struct Metering {
     /// The job's totals so far, for each hour in which they rose. An hour is named by its start, in seconds since 1970.
     hours: BTreeMap<u64, Seconds>,
-    /// Each node's part, which lets the next head add new work to that of nodes that have died.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    nodes: BTreeMap<String, Seconds>,
+    /// The totals of each part, so that any head can tell new work from what has been counted.
+    #[serde(default, rename = "nodes", skip_serializing_if = "BTreeMap::is_empty")]
+    parts: BTreeMap<String, Seconds>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,28 +33,35 @@ impl Metering {
     /// Every figure is a running total, so merging the same ones twice changes nothing.
     pub fn merge(&mut self, other: Self) {
         other.hours.into_iter().for_each(|(hour, total)| self.hours.entry(hour).or_default().raise(total));
-        other.nodes.into_iter().for_each(|(node, total)| self.on_node_total(node, total));
+        other.parts.into_iter().for_each(|(part, total)| self.parts.entry(part).or_default().raise(total));
     }
 
-    pub fn on_node_total(&mut self, node: String, total: Seconds) {
-        self.nodes.entry(node).or_default().raise(total);
+    pub fn on_part_total(&mut self, Part { node, number }: Part, total: Seconds) {
+        if total != Seconds::default() {
+            self.parts.entry(format!("{node}-{number}")).or_default().raise(total);
+        }
     }
 
-    /// Counts what no hour has yet in the hour of `now`. The job has used at least `total`.
-    pub fn count(&mut self, mut total: Seconds, now: f64) {
-        total.raise(self.nodes.values().fold(Seconds::default(), |sum, &each| sum.plus(each)));
+    /// Counts what no hour has yet in the hour of `now`. A record that format 3 has spooled has only a total.
+    pub fn count(&mut self, total_without_parts: Seconds, now: f64) {
+        let mut total = self.parts.values().copied().reduce(Seconds::plus).unwrap_or(total_without_parts);
         let mut counted = Seconds::default();
         self.hours.values().for_each(|&each| counted.raise(each));
         total.raise(counted);
         if self.is_empty() || total != counted {
             // The last head's clock may have been ahead of this one's.
-            let latest = self.hours.keys().next_back().copied().unwrap_or_default();
-            self.hours.insert(latest.max(now as u64 / SECONDS_IN_AN_HOUR * SECONDS_IN_AN_HOUR), total);
+            self.hours
+                .insert(self.last_hour().max(now as u64 / SECONDS_IN_AN_HOUR * SECONDS_IN_AN_HOUR), total);
         }
     }
 
-    pub fn without_nodes(&self) -> Self {
-        Self { hours: self.hours.clone(), nodes: BTreeMap::new() }
+    pub fn without_parts(&self) -> Self {
+        Self { hours: self.hours.clone(), parts: BTreeMap::new() }
+    }
+
+    /// The start of the last hour that has any seconds, or zero.
+    pub fn last_hour(&self) -> u64 {
+        self.hours.keys().next_back().copied().unwrap_or_default()
     }
 
     /// What counts in each hour.
@@ -96,10 +104,11 @@ mod tests {
     #[test]
     fn a_new_head_adds_to_the_work_of_nodes_that_died_before_it() {
         let (mut old, mut new) = (Metering::default(), Metering::default());
-        old.on_node_total("dead".into(), cpu(100.0));
-        old.on_node_total("alive".into(), cpu(1.0));
+        let [dead, alive] = [1, 2].map(|it| Part { node: tenure_core::NodeId(it), number: 1 });
+        old.on_part_total(dead, cpu(100.0));
+        old.on_part_total(alive, cpu(1.0));
         old.count(cpu(101.0), 0.0);
-        new.on_node_total("alive".into(), cpu(4.0));
+        new.on_part_total(alive, cpu(4.0));
         new.merge(old);
         new.count(cpu(101.0), 3600.0);
         assert_eq!(Vec::from_iter(new.by_hour()), [(0, cpu(101.0)), (3600, cpu(3.0))]);

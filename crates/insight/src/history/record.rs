@@ -10,8 +10,12 @@ use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
 use super::metering::{Metering, Seconds};
 use crate::words;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const FIRST_METERED_FORMAT: u32 = 3;
+/// Tasks of any more names count as `OTHER_TASKS`.
+pub(super) const FUNCTIONS: usize = 256;
+
+pub(super) type Functions = BTreeMap<String, Totals>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -102,19 +106,30 @@ impl Record {
         self.format >= FIRST_METERED_FORMAT
     }
 
-    /// Call it just before a save, with all that is known of the job's bill.
-    pub fn bill(&mut self, known: Metering) {
+    /// Call it just before a save.
+    pub fn bill(&mut self) {
         if self.is_metered() {
-            self.billed.merge(known);
             self.billed.count(self.totals().billable(), words::now());
-        }
-        if self.state.is_final() {
-            self.billed = self.billed.without_nodes();
         }
     }
 
+    /// Joins what two heads have recorded of one job. This is the one that the history has, so its account stands.
+    pub fn joined_with(mut self, other: Self) -> Self {
+        let is_later = match (self.state.is_final(), other.state.is_final()) {
+            (false, is_final) => is_final || other.until > self.until,
+            // A head that hears of an end only from the nodes takes that time for it.
+            (true, is_final) => is_final && other.state == self.state && other.until < self.until,
+        };
+        if is_later {
+            (self.state, self.reason, self.until) = (other.state, other.reason, other.until);
+        }
+        raise(&mut self.functions, other.functions);
+        self.billed.merge(other.billed);
+        Self { format: self.format.max(other.format), ..self }
+    }
+
     pub fn totals(&self) -> Totals {
-        self.functions.values().fold(Totals::default(), |sum, each| sum.plus(*each))
+        sum(&self.functions)
     }
 
     pub fn seconds(&self) -> f64 {
@@ -125,6 +140,26 @@ impl Record {
     pub fn is_called(&self, text: &str) -> bool {
         self.name == text || self.id.starts_with(text)
     }
+}
+
+/// Joins two tables of one job's counts, each of which may lack some of the other's.
+pub(super) fn raise(functions: &mut Functions, other: Functions) {
+    // A table that is full may have a name's tasks among its `OTHER_TASKS`, and they must not count twice.
+    let may_hide = |full: &Functions, other: &Functions| {
+        full.len() >= FUNCTIONS && other.keys().any(|name| !full.contains_key(name))
+    };
+    if !may_hide(functions, &other) && !may_hide(&other, functions) {
+        for (name, totals) in other {
+            let kept = functions.entry(name).or_default();
+            *kept = kept.at_least(totals);
+        }
+    } else if sum(&other).busy_seconds > sum(functions).busy_seconds + 1e-6 {
+        *functions = other;
+    }
+}
+
+fn sum(functions: &Functions) -> Totals {
+    functions.values().fold(Totals::default(), |sum, each| sum.plus(*each))
 }
 
 impl State {

@@ -61,7 +61,7 @@ impl Spool {
         }
         for job in stale {
             let made = Instant::now();
-            let Some(record) = self.entries.lock().get(&job).and_then(|entry| entry.record(job)) else {
+            let Some(record) = self.entries.lock().get(&job).and_then(|entry| entry.whole_record(job)) else {
                 continue;
             };
             match self.write(job, &record) {

@@ -80,14 +80,10 @@ impl Identity {
         Ok(identity)
     }
 
-    pub fn is_name_revoked(&self, access: &Access) -> bool {
-        access.revoked.contains(&self.principal.to_string())
-    }
-
     /// A head is never revoked, since members hear of revocations only from a head.
     pub fn is_revoked(&self, access: &Access) -> bool {
         self.principal.role != Role::Head
-            && (self.is_name_revoked(access)
+            && (access.revoked.contains(&self.principal.to_string())
                 || access.revoked.contains(&format!("serial/{}", self.serial))
                 || self.voucher.as_ref().is_some_and(|node| node.is_revoked(access)))
     }
