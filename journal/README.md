@@ -218,7 +218,7 @@ A page describes the code as it was when the page was written, and [the manual](
 |---|---|
 | [identity](identity.md), [scaling](scaling.md) | Certificates and revocation, and machines that come and go with the waiting tasks. |
 | [kubernetes](kubernetes.md) | The image and the chart, and what ran on real pods. |
-| [paging-and-billing](paging-and-billing.md) | Metrics, alerts and bills. |
+| [paging-and-billing](paging-and-billing.md), [bills-as-sums-of-parts](bills-as-sums-of-parts.md) | Metrics, alerts and bills, and why each second is billed once. |
 | [observing](observing.md) | Ask the owners when somebody wants to know, and send the head nothing. |
 | [bounded-answers](bounded-answers.md) | Merge the nodes' answers as they arrive, and ask each only for what could still be kept. |
 | [unread-output](unread-output.md) | Nothing waits for a log, and the owner reports a failure that nobody read. |

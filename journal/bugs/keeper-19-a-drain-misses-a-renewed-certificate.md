@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of the operator's tools found it. `tenure drain` exits with 1 if its certificate is renewed, and the old one expires, while it waits.
+A tester of the operator's tools found it. The admin's certificate was renewed, and the old one expired, while `tenure drain` waited. It exited with 1.
 
 ## Cause
 
-The command does not follow changes to its identity's file.
+The command did not follow its files.
 
 ## Fix
 
-None has been built yet.
+It does, so it takes a new secret too.
 
 ## Tests
 
-`certificate_that_is_renewed_while_it_waits`.
+`renewed_while_it_waits`.
+
+## Cost
+
+None.
