@@ -58,3 +58,8 @@ So a task that does little but miss in a cache is up to three times slower. Most
 - A fill beside threads that run the job's code gets no streams. If it draws, each task computes the entry for itself.
 - A count that names a file, and a key of a cache that is declared `local`.
 - A command that is a free function, and a library's static state (known-25).
+
+## A mistake on the way
+
+The first version read the job's id as a task would. That marks a worker's results as doubtful, so every result after a miss got a second copy, and none was rebuilt.
+`rebuilt_after_the_cache_was_cleared` showed it.
