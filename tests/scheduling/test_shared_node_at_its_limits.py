@@ -597,9 +597,7 @@ def test_control_a_queue_is_not_much_slower_with_twenty_readers(cluster):
 
 
 OPEN_CASES = {
-    "test_a_preempted_task_waits_for_its_thread": "squeeze-10",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_preempted_task_waits_for_its_thread": "has not ended",
 }
