@@ -10,8 +10,12 @@ From reading: `lineage/pacing` starts at once any rebuild whose result a reader 
 
 ## Fix
 
-None has been built yet.
+After a kill, a node runs no more tasks of that function at once than were left, for a minute ([the rule](../who-dies-for-memory.md)). The rebuilds still start together, so most are killed once.
 
 ## Test
 
 `made_in_turn_can_be_read_after_a_loss` in `tests/rebuilds/test_memory_of_rebuilds.py`.
+
+## Cost
+
+Nothing beyond that of [squeeze-7](squeeze-7-actor-dies-for-greedy-tasks.md).

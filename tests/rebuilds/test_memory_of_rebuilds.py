@@ -11,9 +11,6 @@ import tenure
 from support import MIB
 from support.trace import eventually
 
-OPEN_CASES = {"test_results_that_were_made_in_turn_can_be_read_after_a_loss[together]": "strain-5"}
-EXPECTED_ERRORS = {"test_results_that_were_made_in_turn_can_be_read_after_a_loss": "OutOfMemoryError"}
-
 
 @pytest.fixture
 def container():

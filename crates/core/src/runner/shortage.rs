@@ -44,8 +44,8 @@ pub(super) struct Shortage {
 struct Limit {
     function: (JobId, FunctionId),
     most: usize,
-    /// It lasts while any of these has its worker, since they have the memory that the killed task lacked.
-    neighbours: Vec<SlotId>,
+    /// The attempt that was to blame, if that is of another function. The limit ends with it.
+    culprit: Option<SlotId>,
     until: Time,
 }
 
@@ -128,7 +128,7 @@ impl Runner {
     /// Call it on every tick.
     pub(super) fn lift_limits(&mut self, now: Time) {
         let mut limits = std::mem::take(&mut self.pool.shortage.limits);
-        limits.retain(|limit| now < limit.until && limit.neighbours.iter().any(|&it| self.is_assigned(it)));
+        limits.retain(|limit| now < limit.until && limit.culprit.is_none_or(|it| self.is_assigned(it)));
         self.pool.shortage.limits = limits;
     }
 
@@ -197,16 +197,15 @@ impl Runner {
         now: Time,
     ) -> Option<Limit> {
         let function = function_of(victim.worker, &self.slots).filter(|_| !victim.worker.is_actor)?;
-        let others = suspects.iter().filter(|it| it.worker.id != victim.worker.id);
-        let is_sibling = |it: &Suspect| function_of(it.worker, &self.slots) == Some(function);
-        let has_memory = |it: &&Suspect| {
-            let is_large = it.bytes >= victim.bytes / WORTH_ENDING;
-            (is_sibling(it) && is_large) || it.worker.id == blamed.worker.id
-        };
-        let neighbours: Vec<_> =
-            others.clone().filter(has_memory).filter_map(|it| it.worker.attempt()).collect();
-        let most = others.filter(|it| is_sibling(it)).count();
-        (!neighbours.is_empty()).then_some(Limit { function, most, neighbours, until: now + LONGEST_WAIT })
+        let siblings = suspects.iter().filter(|it| {
+            it.worker.id != victim.worker.id && function_of(it.worker, &self.slots) == Some(function)
+        });
+        let culprit =
+            blamed.worker.attempt().filter(|_| function_of(blamed.worker, &self.slots) != Some(function));
+        // The limit outlasts these, since the function's next tasks are likely to be as large.
+        let has_large_siblings = siblings.clone().any(|it| it.bytes >= victim.bytes / WORTH_ENDING);
+        let limit = Limit { function, most: siblings.count(), culprit, until: now + LONGEST_WAIT };
+        (has_large_siblings || culprit.is_some()).then_some(limit)
     }
 }
 
