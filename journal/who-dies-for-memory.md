@@ -12,7 +12,9 @@ and a task died for idle workers' caches ([squeeze-7](bugs/squeeze-7-actor-dies-
 | A task with `max_retries=0` or `backup=False` does not go before an actor of its own priority. | Its failure is a loss too, and a leaking actor would die anyway. |
 | An idle worker that owns results is not asked to exit. It is killed only if it is to blame, and its node keeps its table. | Only an order that it cannot refuse would end it, and that would cut its threads short. |
 | A killed task waits by a limit on how many of its function run, and not by itself. | The next queued task of that function would take its place, and be killed in turn. |
-| The limit lasts while the large neighbours run, and at most a minute. | The core has no readings between alarms. A task that is too large by itself has no such neighbour, and gets its error at once. |
+| The limit lasts for a minute. | The first version ended it with the surviving tasks. The next round of tasks would then all start, and most be killed again. |
+| A task with no large neighbour sets no limit. | It is too large by itself, and gets its error at once. |
 
 **What is left.** A task can outrun the readings, and the kernel then chooses by size alone (platform-81). Tasks that each run for many minutes, and do not fit together, use a retry each minute.
+A store's first copies are not spilled for the machine's sake.
 The calls that wait in an actor's node are bounded at 8 MiB for each caller, but are not charged to that actor.

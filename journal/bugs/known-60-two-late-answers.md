@@ -12,10 +12,10 @@
 The driver answered only the request from the start of its first pause. A runner now also asks for an [extension](../liveness-and-backlogs.md) every 2 s while an answer is overdue, so a driver that wakes finds a recent request.
 That costs one message every 2 s to a silent submitter, for as long as the lease lasts.
 
-**What is left.** A submitter that reads a runner's messages more slowly than that runner asks, which is about once a second, still falls ever further behind, and can cost a worker.
-In the open case it reads four batches in 14 s. [A patch](../patches/known-60-ask-a-submitter-that-is-heard.patch) that asks more often failed there, and so do extensions.
-A submitter could renew a lease unasked, but that needs a known offset between two clocks, which a paused virtual machine would spoil.
+**A submitter that is far behind.** One that reads a runner's messages more slowly than the runner asks falls ever further behind, so asking more often failed, in a patch and with extensions.
+Each answer now carries its submitter's time. The runner adds the time between two answers, less a five-hundredth, to the earliest time at which the first can have been granted. So a lease counts from nearly its grant, however old the request.
+That estimate is never later than the answer's arrival, and a suspension resets it. Whether a lease is fresh still goes by its request.
 
 Seeds 65015648, 66001148 and 66007703 passed before this change, and were not traced.
 
-**Test.** The simulator's `two_late_answers_do_not_add_up_to_a_lease` and `two_stalls_of_its_submitter`. `falling_far_behind` is expected to panic.
+**Test.** The simulator's `two_late_answers_do_not_add_up_to_a_lease`, `two_stalls_of_its_submitter` and `falling_far_behind`.

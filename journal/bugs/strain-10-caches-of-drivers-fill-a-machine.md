@@ -10,8 +10,14 @@ A store drops or spills copies only when it reaches its own budget. Low memory o
 
 ## Fix
 
-None has been built yet.
+While less than 12% of the machine's or container's memory is available, a store drops cached copies and gives their pages back (`Room::shed_cache`). A driver's node looks too, though it has no workers.
+
+Only cached copies go. Stores that together hold too many first copies are still not made to spill.
 
 ## Test
 
 `read_results_one_at_a_time_kill_nothing` in `tests/store/test_drivers_that_share_a_machine.py`.
+
+## Cost
+
+On a machine that is nearly full, inputs are fetched again more often. A node that is awake reads the memory's figures once a second, and up to 100 times a second as the memory runs out.

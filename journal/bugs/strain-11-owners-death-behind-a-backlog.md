@@ -10,8 +10,12 @@ The read's answer is in the ordered stream. Since c06c533e a `Pong` overtakes th
 
 ## Fix
 
-None has been built yet.
+A node that has awaited another's answers at two reviews, 2 s apart, asks whether those results' owners are dead, by an urgent message (`node/late_answers.rs`). The answer is treated like the same news from the head.
 
 ## Test
 
 `owners_death_is_reported_behind` in `tests/references/test_small_values_on_slow_links.py`.
+
+## Cost
+
+One message every 2 s to each node on which a worker's result is awaited.

@@ -12,8 +12,6 @@ import tenure
 from support import MIB
 from support.trace import eventually
 
-OPEN_CASES = {"test_drivers_that_read_results_one_at_a_time_kill_nothing[default]": "strain-10"}
-
 # It has one value of 4 MiB at a time, and every result stays on the other machine.
 READER = """
 import sys, time, tenure

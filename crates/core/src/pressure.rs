@@ -10,9 +10,13 @@ use crate::{Event, Exit, ProcessId, Time};
 
 /// Memory is low when less than this share of it is available.
 const RESERVE_PERCENT: u64 = 5;
+/// Cached copies are dropped while less than this share is available, so that nobody is killed for them.
+const CACHE_RESERVE_PERCENT: u64 = 12;
 /// The next reading comes before workers that grow this fast could reach the reserve, within these bounds.
 const GROWTH_BYTES_PER_SECOND: f64 = 16e9;
 const SHORTEST_GAP: Duration = Duration::from_millis(100);
+/// Readings for the cache wake nobody, so they can come sooner.
+const SHORTEST_CACHE_GAP: Duration = Duration::from_millis(10);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 
 /// Of the machine, or of one limit within it.
@@ -62,6 +66,17 @@ impl Pressure {
     pub fn alarm(usage: &[(ProcessId, Option<u64>)], readings: &[MemoryReading]) -> Option<Event> {
         let usage = usage.iter().map(|&(process, bytes)| Some((process, bytes?))).collect::<Option<_>>()?;
         (headroom_bytes(readings) == 0).then_some(Event::MemoryLow(usage))
+    }
+
+    /// What the store should give back, if anything, and when to look again. That need be done only if the node is awake anyway.
+    pub fn review_cache(readings: &[MemoryReading]) -> (Option<Event>, Duration) {
+        let reserve = |it: &MemoryReading| it.total_bytes / 100 * CACHE_RESERVE_PERCENT;
+        let lacking = readings.iter().map(|it| reserve(it).saturating_sub(it.available_bytes)).max();
+        let gap = Duration::from_secs_f64(headroom_bytes(readings) as f64 / GROWTH_BYTES_PER_SECOND);
+        (
+            lacking.filter(|&bytes| bytes > 0).map(Event::MemoryTight),
+            gap.clamp(SHORTEST_CACHE_GAP, LONGEST_GAP),
+        )
     }
 
     /// The kernel does not say whom it has killed, so each of its kills explains the next `SIGKILL`.

@@ -59,6 +59,8 @@ pub enum Event {
     Stalled(ProcessId, Duration, crate::IdleWait),
     /// The machine is nearly out of memory. These are the bytes of each worker, with its subprocesses.
     MemoryLow(Vec<(ProcessId, u64)>),
+    /// The machine has so little memory left that it should have this many more bytes before anything is cached.
+    MemoryTight(u64),
 
     /// This many of a download's first bytes have arrived, and will not be written again.
     Progressed(TransferId, u64),

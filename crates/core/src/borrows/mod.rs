@@ -279,7 +279,7 @@ impl Borrows {
         self.stop_waiting(node, Refusal::Unanswered, |_| true, is_told, cx);
     }
 
-    /// The same for workers that have died on nodes out of this one's reach, as the head has said.
+    /// The same for workers that have died on nodes whose answers are held up.
     pub fn on_owners_dead(&mut self, dead: &[OwnerId], cx: &mut Context) {
         for node in dead.iter().map(|owner| owner.node).collect::<BTreeSet<_>>() {
             self.stop_waiting(node, Refusal::OwnerLost, |owner| dead.contains(&owner), |_| true, cx);
@@ -334,6 +334,12 @@ impl Borrows {
 
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> {
         self.lenders.iter().filter(|(_, lender)| !lender.asked.is_empty()).map(|(&node, _)| node)
+    }
+
+    /// The results that are held here, and whose `Hold` the node has yet to answer. The oldest come first.
+    pub fn unanswered_holds(&self, node: NodeId) -> impl Iterator<Item = ResultId> {
+        let asked = self.lenders.get(&node).into_iter().flat_map(|lender| lender.asked.iter().flatten());
+        asked.copied().filter(|&result| self.holds(result) > 0)
     }
 
     /// The values that are held until this node has been listed for the handles that came out of them.

@@ -24,6 +24,7 @@ use super::object_table::ObjectTable;
 use super::space::padded;
 use crate::context::Context;
 use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
+use crate::work::{STEPS_PER_POLL, take_steps};
 use crate::{CopyId, Extent, OwnerId, ProcessId, RequestId, StoreFull, Time};
 
 const HOLD_BACK: Duration = Duration::from_millis(200);
@@ -82,6 +83,7 @@ pub(super) enum Purpose {
 #[derive(Clone, Debug)]
 pub(super) struct Room {
     pub budget: u64,
+    pub to_shed_bytes: u64,
     line: VecDeque<Applicant>,
     last_spill: Option<Time>,
     pub last_decision: Time,
@@ -95,6 +97,7 @@ impl Room {
     pub fn new(budget: u64) -> Self {
         Self {
             budget,
+            to_shed_bytes: 0,
             line: VecDeque::new(),
             last_spill: None,
             last_decision: Time::default(),
@@ -118,6 +121,19 @@ impl Room {
         let before = self.line.len();
         self.line.retain(|applicant| !is_withdrawn(applicant.purpose));
         self.line.len() < before
+    }
+
+    /// Drops cached copies, and gives their pages back. The budget is no bound on its own, since several stores may share a machine.
+    pub fn shed_cache(&mut self, objects: &mut ObjectTable, cx: &mut Context) {
+        let bytes @ 1.. = std::mem::take(&mut self.to_shed_bytes) else { return };
+        let goal = objects.extents.memory_bytes().saturating_sub(bytes);
+        take_steps(STEPS_PER_POLL, || {
+            let is_over = objects.extents.memory_bytes() > goal;
+            let victim =
+                is_over.then(|| objects.copies.next_victim(Kind::Cached, false, &mut objects.extents));
+            victim.flatten().map(|copy| objects.drop_and_report(copy, cx)).is_some()
+        });
+        objects.extents.trim(objects.extents.memory_bytes(), cx);
     }
 
     /// The next applicant whose fate is decided, if any is.

@@ -19,6 +19,7 @@ pub struct PressureWatch {
     core: Pressure,
     memory: Memory,
     started: Instant,
+    review_cache_from: Instant,
     /// On another thread if one can be started, so that it delays no heartbeat.
     measuring: Option<oneshot::Receiver<FxHashMap<u32, Usage>>>,
     /// By pid, what the latest alarm was based on.
@@ -33,6 +34,7 @@ impl PressureWatch {
             core: Pressure::new(memory.kernel_kills(), Time::default()),
             memory,
             started: Instant::now(),
+            review_cache_from: Instant::now(),
             measuring: None,
             usage: FxHashMap::default(),
             dying: Vec::new(),
@@ -45,6 +47,16 @@ impl PressureWatch {
 
     pub fn deadline(&self) -> Instant {
         self.started + (self.core.read_at() - Time::default())
+    }
+
+    /// A node with no workers needs this too.
+    pub fn review_cache(&mut self, now: Instant) -> Option<Event> {
+        if now < self.review_cache_from {
+            return None;
+        }
+        let (event, gap) = Pressure::review_cache(&self.memory.readings());
+        self.review_cache_from = now + gap;
+        event
     }
 
     /// Takes readings if they are due. If memory is low, the alarm comes once the workers have been measured.

@@ -71,7 +71,7 @@ impl Rig {
         let mut alarm = Alarm::new().unwrap();
         let turns = poll_fn(|cx| {
             self.workers.gather(cx, &mut self.events);
-            self.events.retain(|event| !matches!(event, Event::MemoryLow(_)));
+            self.events.retain(|event| !matches!(event, Event::MemoryLow(_) | Event::MemoryTight(_)));
             if let Some(deadline) = self.workers.nurseries.deadline() {
                 alarm.wake_by(deadline, cx);
             }

@@ -108,6 +108,19 @@ impl Holders {
         self.lingering.push(now + slack, held);
     }
 
+    /// A node's request to be listed for these is late. Whatever has been freed already stays so.
+    pub fn hold_for_slack(&mut self, seqs: impl Iterator<Item = Seq>, results: &mut Results, now: Time) {
+        let mut held = SeqSet::default();
+        for seq in seqs {
+            if results.is_held(seq) && held.insert(seq) {
+                results.hold(seq);
+            }
+        }
+        if !held.is_empty() {
+            self.lingering.push(now + SLACK, held);
+        }
+    }
+
     pub fn is_listed(&self, node: NodeId, seq: Seq) -> bool {
         self.listed.get(&node).is_some_and(|held| held.contains(seq))
     }
