@@ -596,8 +596,6 @@ def test_control_a_queue_is_not_much_slower_with_twenty_readers(cluster):
     compare_queues(cluster, 20)
 
 
-OPEN_CASES = {
-}
+OPEN_CASES = {}
 
-EXPECTED_ERRORS = {
-}
+EXPECTED_ERRORS = {}
