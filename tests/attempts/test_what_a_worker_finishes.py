@@ -54,6 +54,20 @@ def test_a_native_stream_is_closed_whatever_holds_it(job, holder, is_a_module):
     assert job.rows() == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_two_functions_that_share_a_cached_file_of_the_scripts_do_not_empty_it(job, mode):
+    source = f"""
+@functools.cache
+def part(): return open(own(".csv"), {mode!r})
+def write(row): print(row, file=part())
+"""
+    other = "tenure.get(tenure.remote(lambda: print(4, file=part())).remote())"
+    program = job(source, is_a_module=False, ending=other)
+    if program.exit_code():
+        assert mode == "w" and "would empty" in program.stderr
+    assert job.rows() == [*range(4 if program.exit_code() else 5)]
+
+
 @pytest.mark.parametrize("way", ["fork", "spawn", "forkserver"])
 def test_a_worker_waits_for_a_tasks_process_however_that_is_started(job, way):
     source = f"""
