@@ -120,6 +120,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [checkpoints](checkpoints.md) | Save named results as plain pickles, in the order in which they became ready, and fence launches with files. |
 | [saved-runs-2](saved-runs-2.md) | A saved value is used only if all its inputs were read and are equal. |
 | [calling-functions-again](calling-functions-again.md) | A checkpoint's function is skipped only if it changed nothing. |
+| [what-a-relaunch-checks](what-a-relaunch-checks.md) | A worker finishes what it holds, and a name is computed again only on evidence of a loss. |
 | [the-files-of-saved-tasks](the-files-of-saved-tasks.md) | A saved value is used only while its tasks' files are still there. |
 | [changes-of-skipped-calls](changes-of-skipped-calls.md) | Replaying a skipped checkpoint's changes, which calling-functions-again has replaced. |
 | [nights-tried](nights-tried.md) | A new tester's killed and resumed nights, against unbroken runs. |
