@@ -46,7 +46,13 @@ These come from reasoning, and none has a test.
 
 ## What it costs
 
-COSTS
+These are seconds for the tasks of one name, with two CPUs on three cores of a busy machine. The two builds ran alternately, three times each. The new one also has the other changes of that day.
+
+| Tasks | 1acf5991 | Now |
+|---|---|---|
+| 20,000 that do nothing | 1.15 to 1.23 | 1.29 to 1.32 |
+| 2,000 that each write a file | 1.33 to 1.49 | 1.79 to 1.83 |
+| 1,000 that each insert a row | 0.91 to 0.97 | 1.51 to 1.64 |
 
 ## Tests that changed
 

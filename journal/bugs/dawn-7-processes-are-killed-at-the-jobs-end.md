@@ -6,7 +6,7 @@
 
 **Cause.** A worker counted only threads as its tasks' work.
 
-**The fix.** A task waits for its calls in a `ProcessPoolExecutor`. A worker waits 60 s for its tasks' processes that are no daemons. It closes the pipes to its commands, and waits 15 s for those that do not answer on a pipe. `shutdown` raises if one is cut short or lost.
+**The fix.** A task waits for its calls in a `ProcessPoolExecutor`. A worker waits 60 s for its tasks' processes that are no daemons. It closes the pipes to its commands, and waits 15 s for those that the job's own code has started, and that do not answer on a pipe. `shutdown` raises if one is cut short or lost.
 
 **Test.** `dawn_7_` in `tests/resuming/test_files_across_ends_and_relaunches.py`.
 
