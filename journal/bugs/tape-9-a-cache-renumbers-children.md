@@ -1,23 +1,13 @@
-# tape-9: a result cannot be rebuilt if a cached function or a builder has called a task
+# tape-9: a warm cache changes the random numbers of a task's children
 
-A tester of the clients and connectors found it at 1acf5991. Its kind is: lost data, with an error, on default settings.
+**Found by** a tester of promises under faults.
 
-## How it showed
+**How it showed.** A cached function or a builder called a task, and the parent then called one that draws. A rebuild in a cold worker raised `NondeterministicTaskError`.
 
-A task uses a `functools.cache` function, a memo or a per-worker object that gets its value from a task. It then calls a task that draws from a global generator. Its node dies.
+**Cause.** A child's stream follows from its place among its parent's calls, and a cold worker makes more calls.
 
-The task first ran in a worker that had the cached value, and is rebuilt in one that lacks it. Its child then draws other numbers, so reads of the ready result raise `NondeterministicTaskError`.
+**Fix.** As for [witness-6](witness-6-childrens-draws-are-not-repeated.md), a result is kept once its worker has had a child that drew.
 
-It breaks B1, R1 and S8 (a rebuild repeats each task's stream).
+**Test.** `test_a_result_is_rebuilt_in_a_worker_with_empty_caches`.
 
-## Cause
-
-`next_child` in `crates/python/src/worker/activity.rs` numbers a child by the count of calls in the attempt. That count includes the calls of a cached function or a builder, which only a cold worker makes. It is the same counter as in the known witness-6, but needs no threads and no batch. The known pricer-3 is a cached function that itself draws.
-
-## Fix
-
-None yet.
-
-## Test
-
-`test_a_result_is_rebuilt_in_a_worker_with_empty_caches` in `tests/rebuilds/test_streams_of_children.py`. The control, which passes, has no cache.
+**Cost.** As for witness-6.

@@ -312,7 +312,7 @@ READ_BEFORE_AND_AFTER_A_LOSS = """
 """
 
 
-def read_after_the_loss_of_its_node(cluster, tmp_path, source):
+def read_after_the_loss_of_its_node(cluster, tmp_path, source, is_kept=False):
     first = cluster.add_node(4)
     job = Job(cluster, tmp_path, source + READ_BEFORE_AND_AFTER_A_LOSS)
     job.wait_for("made")
@@ -322,7 +322,10 @@ def read_after_the_loss_of_its_node(cluster, tmp_path, source):
     first.kill()
     job.open("made")
     length, after = job.report()
-    assert length == 64 and len(job.notes("run")) > runs, "the value was to be read, and then rebuilt"
+    assert length == 64, "the value was to be read"
+    assert after != "the same" or is_kept in (None, len(job.notes("run")) == runs), (
+        "it was to be kept, or else rebuilt"
+    )
     return after
 
 
@@ -339,6 +342,11 @@ def simulation(options):
 
 def test_a_task_with_retry_exceptions_that_has_drawn_survives_its_node(cluster, tmp_path):
     source = simulation("retry_exceptions=[ConnectionError]")
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, source, is_kept=True) == "the same"
+
+
+def test_one_that_has_not_drawn_is_rebuilt(cluster, tmp_path):
+    source = simulation("retry_exceptions=[ConnectionError]").replace("np.random.random", "np.ones")
     assert read_after_the_loss_of_its_node(cluster, tmp_path, source) == "the same"
 
 
@@ -363,11 +371,16 @@ def book_of_threads(count):
 
 
 def test_a_task_whose_threads_submit_children_that_draw_survives_its_node(cluster, tmp_path):
-    assert read_after_the_loss_of_its_node(cluster, tmp_path, book_of_threads(8)) == "the same"
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, book_of_threads(8), is_kept=True) == "the same"
 
 
 def test_control_a_task_whose_one_thread_submits_them_survives_its_node(cluster, tmp_path):
-    assert read_after_the_loss_of_its_node(cluster, tmp_path, book_of_threads(1)) == "the same"
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, book_of_threads(1), is_kept=True) == "the same"
+
+
+def test_a_task_whose_children_do_not_draw_is_rebuilt(cluster, tmp_path):
+    source = book_of_threads(8).replace("random.random()", "trade / 2")
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, source) == "the same"
 
 
 def uneven_batch(draw):
@@ -387,11 +400,34 @@ def uneven_batch(draw):
 
 def test_a_batch_whose_items_submit_children_that_draw_survives_its_node(cluster, tmp_path):
     source = uneven_batch("tenure.get(simulate.remote())")
-    assert read_after_the_loss_of_its_node(cluster, tmp_path, source) == "the same"
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, source, is_kept=True) == "the same"
 
 
 def test_control_a_batch_whose_items_draw_by_themselves_survives_its_node(cluster, tmp_path):
     assert read_after_the_loss_of_its_node(cluster, tmp_path, uneven_batch("random.random()")) == "the same"
+
+
+# ledger-53: an item that follows one which drew nothing has an earlier item's stream.
+
+
+def batch_with_some_draws(slow_in):
+    return f"""
+    @tenure.remote
+    def price(index):
+        note("run")
+        is_slow = index < 8 and (FOLDER / "made").exists() == {slow_in == "rebuild"}
+        time.sleep(0.4 * is_slow)  # A slow part is split.
+        return np.full(20_000 if index < 8 else 1, random.random() if index % 2 else 0.0)
+
+    prices = price.map(range(1024))
+    handles = [prices[index] for index in range(8)]
+"""
+
+
+@pytest.mark.parametrize("slow_in", ["first run", "rebuild"])
+def test_a_batch_in_which_only_some_items_draw_survives_its_node(cluster, tmp_path, slow_in):
+    source = batch_with_some_draws(slow_in)
+    assert read_after_the_loss_of_its_node(cluster, tmp_path, source, is_kept=None) == "the same"
 
 
 # witness-7: a task is given a kept result before that has its second copy, and its next attempt is given another value.
@@ -700,13 +736,7 @@ def test_control_a_driver_hears_that_an_actors_node_has_crashed(cluster, tmp_pat
 
 
 OPEN_CASES = {
-    "test_a_task_with_retry_exceptions_that_has_drawn_survives_its_node": "witness-5",
-    "test_a_task_whose_threads_submit_children_that_draw_survives_its_node": "witness-6",
-    "test_a_batch_whose_items_submit_children_that_draw_survives_its_node": "witness-6",
-    "test_every_attempt_of_a_reader_is_given_the_same_kept_value": "witness-7",
     "test_a_task_that_was_handed_over_twice_outlives_the_outer_worker": "witness-8",
     "test_a_handed_over_failure_keeps_an_exception_that_has_a_handle": "witness-10",
-    "test_actors_with_default_options_keep_off_spot_nodes": "witness-11",
     "test_docs_1_a_drain_rebuilds_nothing_of_a_driver_that_was_declared_dead": "docs-1",
-    "test_core_94_a_driver_hears_that_an_actors_node_has_crashed_in_its_drain": "core-94",
 }

@@ -11,7 +11,6 @@ from support.clusters import ON_MODEL
 OPEN_CASES = {
     "test_an_item_whose_child_fails_spares_the_others[crashes]": "tape-4",
     "test_an_item_that_handles_its_childs_failure_spares_the_others[crashes]": "tape-4",
-    "test_a_part_with_items_that_draw_and_raise_is_rebuilt[0.3]": "tape-7",
 }
 
 

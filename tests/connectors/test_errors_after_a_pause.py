@@ -8,11 +8,6 @@ import tenure
 from support.clusters import ON_MODEL
 from tenure.util.queue import Queue
 
-OPEN_CASES = {
-    "test_a_consumers_error_is_reported_and_costs_no_item[2.5]": "tape-11",
-    "test_a_batch_with_a_failed_item_makes_its_calls_once[2.5]": "tape-11",
-}
-
 
 @tenure.remote(max_retries=0, **ON_MODEL)
 def consume(queue, trace):

@@ -8,12 +8,6 @@ import pytest
 import tenure
 from support.clusters import ON_MODEL
 
-OPEN_CASES = {
-    "test_a_result_is_rebuilt_in_a_worker_with_empty_caches[a cached function calls a task]": "tape-9",
-    "test_a_result_is_rebuilt_in_a_worker_with_empty_caches[a builder calls a task]": "tape-9",
-    "test_every_worker_builds_the_same_object[in a task]": "tape-10",
-}
-
 
 @tenure.remote
 def load_rate():

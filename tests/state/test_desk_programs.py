@@ -176,7 +176,6 @@ MAY_RAISE = {
     "quantlib_quote_in_a_module": "desk.options.SPOT",
     "quantlib_roll_of_dates": "QuantLib's fixings",
     "quotes_reloaded_from_a_file": "desk.snapshot.QUOTES",
-    "rebuilt_after_quotes_were_overwritten": "desk.snapshot.QUOTES",
     "regional_holidays_in_quantlib": "QuantLib's holidays",
     "scenario_in_a_thread_local": "desk.scenario._current",
     "scenarios_drawn_at_import": "desk.shocks.SHOCKS",
@@ -194,10 +193,8 @@ FIRST_RUN = "test_a_program_is_right_or_raises_state_error"
 
 OPEN_CASES = {
     f"{FIRST_RUN}[accessor_of_a_house_module]": "Q7",
-    f"{FIRST_RUN}[rebuilt_after_quotes_were_overwritten]": "Q8",
 }
 
 EXPECTED_ERRORS = {
     f"{FIRST_RUN}[accessor_of_a_house_module]": "'Series' object has no attribute 'risk'",
-    f"{FIRST_RUN}[rebuilt_after_quotes_were_overwritten]": STALL,
 }

@@ -108,6 +108,7 @@ impl Thread {
         let mut requests = self.abort(Ending::Returned {
             outputs: vec![seal(&inner)],
             loaded_names,
+            variation: Default::default(),
             ran_us: 0,
             build_us: 0,
         });

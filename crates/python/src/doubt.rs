@@ -13,7 +13,7 @@ use std::sync::{LazyLock, OnceLock};
 use memchr::memmem::Finder;
 use pyo3::prelude::*;
 
-use crate::sites;
+use crate::{repeatability, sites};
 
 /// The first reason. A driver has one too, which nothing reads.
 static REASON: OnceLock<Box<str>> = OnceLock::new();
@@ -81,8 +81,16 @@ pub fn of_output(of_value: Option<Box<str>>, keep: Option<bool>, is_verified: bo
         Some(true) => Some("it has keep=True".into()),
         Some(false) => None,
         // A library only changes the value, and an unverified task accepts any value from its rebuild.
-        None => of_value.or_else(|| REASON.get().or(LIBRARY.get().filter(|_| is_verified)).cloned()),
+        None => of_value
+            .or_else(|| REASON.get().or(LIBRARY.get().filter(|_| is_verified)).cloned())
+            .or_else(|| repeatability::doubt().filter(|_| is_verified)),
     }
+}
+
+/// Whether the running task's value could be another in its next run, beyond the bytes or the last digits of an equal one.
+pub fn may_differ(keep: Option<bool>) -> bool {
+    let keep = keep.or(KEEP_OF_JOB.get().copied());
+    keep.unwrap_or_else(|| REASON.get().is_some() || repeatability::doubt().is_some())
 }
 
 /// Each node keeps the job's code in a folder of its own, which shows in tracebacks and in `__file__`.

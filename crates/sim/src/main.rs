@@ -48,6 +48,9 @@ struct Kind {
     /// Run long tasks that write files, under long silences.
     #[arg(long)]
     writers: bool,
+    /// The same, with tasks that catch every error and then publish a file.
+    #[arg(long)]
+    fallbacks: bool,
     /// Give the drivers priorities and caps.
     #[arg(long)]
     accounts: bool,
@@ -77,6 +80,7 @@ impl Kind {
             Self { doubts: true, .. } => Plan::with_doubts,
             Self { small_drivers: true, .. } => Plan::with_small_drivers,
             Self { writers: true, .. } => Plan::with_writers,
+            Self { fallbacks: true, .. } => Plan::with_fallbacks,
             Self { accounts: true, .. } => Plan::with_accounts,
             Self { generators: true, .. } => Plan::with_generators,
             Self { actors: true, .. } => Plan::with_actors,

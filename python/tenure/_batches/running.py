@@ -23,7 +23,7 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, err
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._functions import loaded
 from tenure._inspection import refusal
-from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
+from tenure._native import Drain, ObjectRef, Repeatability, is_disrupted, unpickle
 from tenure._state import call_record, draws
 from tenure._state.surroundings import directory
 from tenure._state.surroundings.cached_entries import StaleEntryError
@@ -59,6 +59,8 @@ class _Run:
     ) -> None:
         start, stop, self._first, sources, seed = marshal.loads(order)
         self._seed: int = draws.seed_of_task() if seed is None else seed
+        if seed is not None:
+            Repeatability.note_given_seed()
         self._items, self._sources = range(start, stop), list[Source](sources)
         self._client, self._fixed, self._arguments = session.client(), fixed, arguments
         running = self._client.running_task()
@@ -85,6 +87,9 @@ class _Run:
         self._has_sets: dict[int, bool] = {}
         """By position, whether the items have a set whose copy would have another order."""
         self._has_timed_out = False
+        self._stream_offset = 0
+        """The item whose numbers the generators give. They start again only after one has used them."""
+        self._starts_every_stream = self._must_draw_again = False
         self._has_raised, self._directory = False, directory.path()
 
     def one_item(self) -> Part:
@@ -174,7 +179,8 @@ class _Run:
             except errors_of_items() as error:
                 self._note_failure(error)
                 columns, is_stopped = self._columns(), should_stop is not None and should_stop()
-            if self._isolation.take_repeat():
+            if self._isolation.take_repeat() or self._must_draw_again:
+                self._must_draw_again = False
                 self._start_again(len(values) - 1)
                 self._start_item(len(values))
                 columns, done_by_then = self._columns(), min(done_by_then, len(values))
@@ -196,9 +202,11 @@ class _Run:
         should_stop: Callable[[], bool] | None,
     ) -> bool:
         """Returns whether `should_stop` has ended it."""
-        between = self._isolation.signs(), self._end_item
+        signs = self._isolation.signs()
+        if self._starts_every_stream:
+            signs.spend()
         is_stopped = self._sharing.run_for(
-            splitting.CHECK_EVERY_S, call, columns, self._values, should_stop, between
+            splitting.CHECK_EVERY_S, call, columns, self._values, should_stop, (signs, self._end_item)
         )
         return is_stopped and self._isolation.may_go_on and should_stop is not None and should_stop()
 
@@ -218,9 +226,24 @@ class _Run:
 
     def _end_item(self) -> bool:
         """What it has done is checked as a task's doing is, and ends with it. Returns whether to stop."""
-        return self._isolation.end_item(self._seed_of(len(self._values) + 1))
+        Repeatability.check_draws()
+        if self._stream_offset != len(self._values) and draws.may_have_drawn():
+            self._note_draw_from_an_earlier_stream()
+        self._stream_offset = len(self._values) + 1
+        return self._isolation.end_item(self._seed_of(self._stream_offset)) or self._must_draw_again
+
+    def _note_draw_from_an_earlier_stream(self) -> None:
+        """Those numbers depend on where the part begins, so another split of it would give others.
+
+        A first run is therefore kept. One that is rebuilt had each item's own numbers, and needs them again.
+        """
+        if loaded.attempt.is_rebuild:
+            self._starts_every_stream = self._must_draw_again = True
+        else:
+            Repeatability.note_doubt("only some of its items have drawn random numbers")
 
     def _start_item(self, offset: int) -> None:
+        self._stream_offset = offset
         draws.start_item(self._seed_of(offset))
 
     def _seed_of(self, offset: int) -> int:
@@ -274,6 +297,7 @@ class _Run:
     def _hand_over(self, pieces: list[range]) -> None:
         """The children run the caller's own pickle of the function, so they have the caller's state."""
         client, fixed = self._client, self._fixed
+        Repeatability.note_use_of_seed()
         assert self._handles is not None and fixed.code is not None
         (harness, by_position), [code] = self._handles, client.get([fixed.code], None)
         submitter = Submitter(client, client.define(code, self._name, fixed.options), harness, fixed.inputs())

@@ -270,7 +270,13 @@ impl Cover {
 pub enum Ending {
     /// One output for each of `template.returns`. `ran_us` leaves out the loading of its function.
     /// `build_us` is the part of that in which it built per-worker objects, and 0 only if it built none.
-    Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32, build_us: u32 },
+    Returned {
+        outputs: Vec<Sealed>,
+        loaded_names: bool,
+        variation: crate::Variation,
+        ran_us: u32,
+        build_us: u32,
+    },
     /// `exception` is `None` if the summary says it all. `retry` is whether `retry_exceptions` asks for another try.
     Raised { summary: Blob, exception: Option<Sealed>, retry: bool },
     /// `Create` was refused for an output.
@@ -288,8 +294,8 @@ pub enum Ending {
 impl Ending {
     /// The outputs that the worker's next assignment may read as [`Argument::Previous`].
     pub fn followable(&self) -> Option<&[Sealed]> {
-        let Self::Returned { outputs, .. } = self else { return None };
-        outputs.iter().all(|output| output.inner.is_empty()).then_some(outputs)
+        let Self::Returned { outputs, variation, .. } = self else { return None };
+        (!variation.may_differ && outputs.iter().all(|output| output.inner.is_empty())).then_some(outputs)
     }
 }
 

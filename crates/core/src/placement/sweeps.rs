@@ -32,6 +32,8 @@ pub(crate) struct Sweeps {
     is_due: bool,
     /// The attempts that the next round must name.
     given_up: Vec<AttemptId>,
+    /// Those that earlier rounds have named, until every node has answered. Nobody hears a round that follows this node's verdict.
+    named: Vec<AttemptId>,
     /// Until then some attempt waits for a dead node's successor...
     asks_successors_until: Time,
     /// ...or for every node.
@@ -58,6 +60,7 @@ impl Sweeps {
     }
 
     pub fn on_rejoined(&mut self) {
+        self.given_up.append(&mut self.named);
         self.is_due = true;
     }
 
@@ -82,6 +85,9 @@ impl Sweeps {
         if deepest_left > 0 {
             self.unswept.insert(node, deepest_left);
         }
+        if self.unswept.is_empty() {
+            self.named.clear();
+        }
         self.dead.iter_mut().filter(|(it, _)| it.node == node).for_each(|(_, it)| it.has_stopped = true);
     }
 
@@ -101,6 +107,9 @@ impl Sweeps {
         self.dead.retain(|_, death| cx.now - death.at < LEASE_WITH_SLACK);
         let needs_all = cx.now < self.asks_all_until || !self.given_up.is_empty();
         self.has_skipped_sweep &= needs_all;
+        if !needs_all {
+            self.named.clear();
+        }
         if !std::mem::take(&mut self.is_due) || !(needs_all || cx.now < self.asks_successors_until) {
             return;
         }
@@ -116,7 +125,9 @@ impl Sweeps {
         };
         self.unswept = nodes.into_iter().map(|it| (it, u32::MAX)).collect();
         self.round += 1;
-        let (dead, given_up) = (self.dead.keys().copied().collect(), std::mem::take(&mut self.given_up));
+        let (dead, given_up): (_, Vec<_>) =
+            (self.dead.keys().copied().collect(), std::mem::take(&mut self.given_up));
+        self.named.extend(&given_up);
         let sweep = Message::Sweep { round: self.round, dead, given_up };
         self.unswept.keys().for_each(|&node| cx.send(node, sweep.clone()));
     }

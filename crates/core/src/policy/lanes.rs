@@ -205,6 +205,10 @@ impl Lanes {
         Some((follower, self.task_of(follower)?))
     }
 
+    pub fn function_of(&self, attempt: AttemptId) -> Option<FunctionId> {
+        Some(self.attempts.get(&attempt)?.function)
+    }
+
     pub fn can_follow(&self, leader: AttemptId, template: &Template) -> bool {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];
@@ -378,7 +382,15 @@ mod tests {
         let (outputs, read) = Default::default();
         lanes.end(
             AttemptId(1),
-            &Outcome::Returned { outputs, reach: Reach::Inputs, read, ran_us: 1, build_us: 0, took_us: None },
+            &Outcome::Returned {
+                outputs,
+                reach: Reach::Inputs,
+                read,
+                variation: Default::default(),
+                ran_us: 1,
+                build_us: 0,
+                took_us: None,
+            },
         );
         assert!(lanes.iter().all(|lane| lane.constraints.is_none()));
     }

@@ -40,8 +40,10 @@ impl Runner {
         }
     }
 
+    /// An attempt with state counts even so, since another could not repeat it.
     pub fn on_item_raised(&self, process: ProcessId, cx: &mut Context) {
-        if let Some((id, _)) = self.running_attempt(process).filter(|&(id, _)| self.has_submitter(id)) {
+        let running = self.running_attempt(process).filter(|_| !self.has_state(process));
+        if let Some((id, _)) = running.filter(|&(id, _)| self.has_submitter(id)) {
             cx.send(id.submitter, crate::Message::HasItemErrors(id.attempt));
         }
     }

@@ -130,6 +130,11 @@ impl Template {
         self.home.or(self.node_affinity.map(|it| it.node))
     }
 
+    /// Whether its tasks go to each node in turn. Actors that hold nothing would otherwise all go to one, and share its CPUs.
+    pub fn takes_turns(&self) -> bool {
+        self.spread || (self.role.is_actor() && !self.needs.runs_tasks() && self.node_affinity.is_none())
+    }
+
     /// The node outside which its tasks must never run.
     pub fn required_node(&self) -> Option<NodeId> {
         self.node_affinity.filter(|it| !it.is_soft).map(|it| it.node)

@@ -127,6 +127,15 @@ pub struct Upstream {
     pub job: JobId,
 }
 
+/// How another run of a task, or of its parent, could differ from one that has returned.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Variation {
+    /// Another run could return other values. No task follows it, since that would act on a value which could still change.
+    pub may_differ: bool,
+    /// It has drawn random numbers, and a rebuild of its parent might give it others.
+    pub has_drawn: bool,
+}
+
 /// A serialised value on its way from a process to its node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sealed {

@@ -80,6 +80,14 @@ impl PassedStep {
         let body = Body::Stored { checksum, size: stored_bytes.max(1) };
         let output = Output { body, digest, opaque_type: None, doubt: None, inner: Vec::new(), lender: None };
         let (outputs, read) = ([output].into(), Box::default());
-        Outcome::Returned { outputs, reach: Reach::Inputs, read, ran_us, build_us: 0, took_us: None }
+        Outcome::Returned {
+            outputs,
+            reach: Reach::Inputs,
+            read,
+            variation: Default::default(),
+            ran_us,
+            build_us: 0,
+            took_us: None,
+        }
     }
 }

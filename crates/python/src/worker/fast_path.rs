@@ -168,6 +168,10 @@ impl<'py> FastTask<'py> {
         Ok(true)
     }
 
+    pub fn has_used_streams(&self) -> bool {
+        self.has_used_streams
+    }
+
     /// Returns false if Python must end the task. `has_run_code` says whether any has run since `confirm`.
     pub fn end(self, has_run_code: bool) -> PyResult<bool> {
         let Self { py, path, former_values, is_confirmed, has_used_streams } = self;

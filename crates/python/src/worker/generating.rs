@@ -68,6 +68,7 @@ impl Generating<'_> {
                 Ok(unsent) => unsent,
                 Err(full) => return Ok(Err(full)),
             };
+            crate::repeatability::Repeatability::check_draws(py)?;
             confirm.call0()?;
             unsent.judge(function.keep, template.verify);
             self.files_changed = self.files.check_after_task(py)?;

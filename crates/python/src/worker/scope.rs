@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 
 use super::fast_path::{FastPath, FastTask, Stage};
+use crate::repeatability::Repeatability;
 
 const MODULE: &str = "tenure._functions.loaded";
 
@@ -65,7 +66,11 @@ impl<'py> Scope<'py> {
 
     /// Raises if the task's result must not count.
     pub fn confirm(&mut self, loaded: &Bound<'py, PyAny>) -> PyResult<()> {
-        if !self.fast.as_mut().map_or(Ok(false), FastTask::confirm)? {
+        let is_confirmed = self.fast.as_mut().map_or(Ok(false), FastTask::confirm)?;
+        if !is_confirmed || self.fast.as_ref().is_some_and(FastTask::has_used_streams) {
+            Repeatability::check_draws(self.py)?;
+        }
+        if !is_confirmed {
             loaded.call_method0(intern!(self.py, "confirm"))?;
         }
         Ok(())

@@ -42,8 +42,8 @@ pub(super) struct Run {
     pub ended: Option<Time>,
     /// It raised, crashed or timed out.
     pub has_failed: bool,
-    /// One of its reads failed for a reason that may pass.
-    pub met_passing_failure: bool,
+    /// When one of its reads first failed for a reason that may pass.
+    pub misled_at: Option<Time>,
     pub is_confined: bool,
     pub is_backup: bool,
     /// It is confined, but its owner freed its descendants when every other run had ended and none had won. It then stands for an ordinary one.
@@ -63,7 +63,7 @@ impl Run {
             began,
             ended: None,
             has_failed: false,
-            met_passing_failure: false,
+            misled_at: None,
             is_confined: confinement.is_some(),
             is_backup: confinement.is_some_and(|it| !it.may_create_files),
             has_outlasted_rivals: false,
@@ -104,7 +104,7 @@ impl Attempts {
 
     /// Such an exception need not wait for the retries to be used up, since the task stalls instead.
     pub fn has_failed_after_passing_failure(&self) -> bool {
-        self.runs.iter().any(|run| run.has_failed && run.met_passing_failure)
+        self.runs.iter().any(|run| run.has_failed && run.misled_at.is_some())
     }
 
     pub fn last_failure(&self) -> Option<Time> {

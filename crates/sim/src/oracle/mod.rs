@@ -8,6 +8,7 @@
 mod actors;
 mod attempts;
 mod audit;
+mod counting;
 mod dormant;
 mod errors;
 mod exceptions;
@@ -611,6 +612,7 @@ impl Oracle {
         match got {
             Got::Expired => env.coverage.count("get: expired"),
             Got::Failed(failure) => {
+                self.check_outlives_given_up(reader, failure)?;
                 if !self.check_provisional(reader, &read, failure, env)? {
                     self.judge(reader, &read, failure, env)?;
                 }
@@ -620,7 +622,7 @@ impl Oracle {
                 if let Some(&task) = self.running.get(&reader).filter(|_| may_pass) {
                     self.update(task, |fate| fate.met_passing_failure = true);
                     let mut attempts = self.call_of(task).expect("it is running").attempts.borrow_mut();
-                    attempts.last_run_on(reader).expect("it is running").met_passing_failure = true;
+                    attempts.last_run_on(reader).expect("it is running").misled_at.get_or_insert(env.now());
                 }
                 if failure.cause == Cause::OwnerLost && failure.is_provisional {
                     let unheard = &self.history.life(reader).claimed[self.history.life(reader).ends_heard..];

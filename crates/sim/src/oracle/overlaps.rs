@@ -15,15 +15,28 @@ use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
 /// One run of a task, by its number.
-type Link<'a> = (&'a Call, usize);
+pub(super) type Link<'a> = (&'a Call, usize);
 
-fn run_of((call, number): Link) -> Run {
+pub(super) fn run_of((call, number): Link) -> Run {
     call.attempts.borrow().runs[number]
 }
 
 /// Whether another run's outcome has reached the owner.
 fn may_have_lost((call, number): Link) -> bool {
     call.attempts.borrow().runs.iter().enumerate().any(|(other, run)| other != number && run.was_heard)
+}
+
+/// Whether another run's value reached the owner while this run was out, and was read.
+fn was_beaten((call, number): Link) -> bool {
+    let (own, read) = (run_of((call, number)), call.first_read.get());
+    call.task.stream.is_none() && read.is_some_and(|read| own.began < read && read < own.heard_at)
+}
+
+/// Whether another run's value has reached the owner since this run was sent, and this run's has not come first.
+fn was_beaten_so_far((call, number): Link) -> bool {
+    let (runs, own) = (&call.attempts.borrow().runs, run_of((call, number)));
+    let has_won = |run: &Run| run.was_heard && !run.has_failed && run.heard_at >= own.sent;
+    runs.iter().any(|run| has_won(run) && (!own.was_heard || run.heard_at < own.heard_at))
 }
 
 /// Whether it was sent after another run had returned, and no outcome has come since. What was read is then the old value.
@@ -33,13 +46,13 @@ fn is_unbeaten_rebuild((call, number): Link) -> bool {
     heard.clone().any(|run| !run.has_failed) && heard.all(|run| run.heard_at < runs[number].sent)
 }
 
-fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
+pub(super) fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
     Some((call, call.attempts.borrow().runs.iter().rposition(|run| run.worker == worker)?))
 }
 
 impl Oracle {
     /// The run that submitted the task, and so on.
-    fn ancestor_runs<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = Link<'a>> + Clone {
+    pub(super) fn ancestor_runs<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = Link<'a>> + Clone {
         let parent = |call: &Call| Some((&**self.call_of(call.parent?)?, call.parents_run));
         std::iter::successors(parent(call), move |&(call, _)| parent(call))
     }
@@ -92,7 +105,7 @@ impl Oracle {
 
     /// Whether the first of these runs is no longer the last one's to stop. Each is a child of the next.
     fn is_left_running(&self, line: &[Link]) -> bool {
-        let has_counted = |&link: &Link| run_of(link).was_heard;
+        let has_counted = |&link: &Link| run_of(link).was_heard && !was_beaten(link);
         // Somebody else has read its result.
         let is_rebuild = |&(call, number): &Link| (0..number).any(|it| has_counted(&(call, it)));
         let Some((top, below)) = line.split_last().filter(|(_, below)| !below.is_empty()) else {
@@ -121,7 +134,7 @@ impl Oracle {
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
     pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        let cannot_count = |link| run_of(link).met_passing_failure || may_have_lost(link);
+        let cannot_count = |link| run_of(link).misled_at.is_some() || may_have_lost(link);
         self.may_be_void(call, worker)
             || latest_on(call, worker).is_some_and(cannot_count)
             || self.may_have_lost_ancestor(call, env)
@@ -150,7 +163,8 @@ impl Oracle {
                 );
             let may_be_discarded = run.has_finished && may_be_lost && !self.has_counted(ancestor, number);
             is_stopped
-                || run.met_passing_failure
+                || run.misled_at.is_some()
+                || was_beaten_so_far((ancestor, number))
                 || run.is_confined
                     && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))
                 || may_be_discarded

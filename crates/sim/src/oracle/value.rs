@@ -40,7 +40,7 @@ impl Value {
         let (meaning, pickling) = match nature {
             Nature::Deterministic | Nature::ReadsOthers => (rounding, 0),
             Nature::UnstableBytes => (rounding, rng.u64(..4)),
-            Nature::Random | Nature::Doubted => (rng.u64(..), 0),
+            Nature::Random | Nature::Doubted | Nature::Kept => (rng.u64(..), 0),
         };
         let mix = |sum, input: &Rc<Value>| FxBuildHasher.hash_one((sum, input.digest));
         let digest = Digest(inputs.iter().fold(FxBuildHasher.hash_one((result, meaning)), mix));

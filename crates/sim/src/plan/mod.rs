@@ -4,6 +4,7 @@
 
 mod actors;
 mod dormant;
+mod fallbacks;
 mod generators;
 mod nesting;
 mod program;

@@ -62,6 +62,10 @@ pub enum Step {
     DropViews,
     /// Stands for anything that ends a confined worker.
     WriteFile,
+    /// Publishes a file with `tenure.output`.
+    Output,
+    /// From here on the task goes on after a read that fails.
+    Catch,
     /// Pickles a handle, and publishes the name to the whole cluster.
     Publish(Pick),
     /// Unpickles a name, counting back from the latest. A task knows only those published before it was submitted.
@@ -169,6 +173,8 @@ pub enum Nature {
     Random,
     /// Every run gives another digest, and its worker says that it may.
     Doubted,
+    /// Every run gives another value, and it has `keep=True`.
+    Kept,
 }
 
 impl Task {

@@ -157,6 +157,7 @@ impl Worker {
         let (mut inputs, mut pinned) = (Vec::new(), Vec::new());
         for (&input, view) in root.inputs.iter().zip(views) {
             let value = client.read(input, view, &mut pinned, scene)?;
+            scene.oracle.given_as_input(input, &value, scene.env)?;
             handles.extend(client.unpack(&value.inner, Cover::Attempt, true, scene));
             inputs.push(value);
         }

@@ -9,6 +9,7 @@ mod backups;
 mod broken;
 mod busy;
 mod churn;
+mod counting;
 mod covers;
 mod disks;
 mod doubted;

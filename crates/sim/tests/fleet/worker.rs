@@ -117,8 +117,13 @@ impl<P: Program> Worker<P> {
             doubt: None,
             inner: Vec::new(),
         }];
-        let ending =
-            Ending::Returned { outputs, loaded_names: false, ran_us: length.as_micros() as u32, build_us: 0 };
+        let ending = Ending::Returned {
+            outputs,
+            loaded_names: false,
+            variation: Default::default(),
+            ran_us: length.as_micros() as u32,
+            build_us: 0,
+        };
         let unpin = (!self.pinned.is_empty()).then(|| Request::Unpin(std::mem::take(&mut self.pinned)));
         unpin.into_iter().chain([Request::Done(ending)])
     }

@@ -177,6 +177,7 @@ fn ending(returns: u32, rng: &mut Rng) -> Ending {
     Ending::Returned {
         outputs: (0..returns).map(output).collect(),
         loaded_names: false,
+        variation: Default::default(),
         ran_us: 1,
         build_us: 0,
     }

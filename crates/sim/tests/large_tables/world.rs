@@ -146,7 +146,13 @@ impl World {
         let outputs = vec![output; worker.returns as usize];
         self.request(
             id,
-            Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100, build_us: 0 }),
+            Request::Done(Ending::Returned {
+                outputs,
+                loaded_names: false,
+                variation: Default::default(),
+                ran_us: 100,
+                build_us: 0,
+            }),
         );
         if self.staying.contains(&id) {
             self.staying.retain(|&it| it != id);

@@ -91,6 +91,7 @@ impl Attempt {
                 Ending::Returned {
                     outputs: vec![sealed(0, 8)],
                     loaded_names: false,
+                    variation: Default::default(),
                     ran_us: 100,
                     build_us: 0,
                 }

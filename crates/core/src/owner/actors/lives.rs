@@ -152,7 +152,7 @@ pub(in crate::owner) fn count_death(
 
 /// Uses a restart, unless a drain is the cause. A life that has none left ends even then, since it would lose its state unseen.
 fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: &mut Services) {
-    let may_restart = may_restart(state, seq);
+    let (may_restart, phase, cx) = (may_restart(state, seq), state.tasks.phase(seq), &services.cx);
     let life = state.actors.lives.get_mut(&seq).expect("it has a run");
     let restarts = life.restarts;
     if life.retire_by.is_some() {
@@ -160,7 +160,10 @@ fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: 
     } else if may_restart {
         let is_move = std::mem::take(&mut life.has_notice);
         (life.stage, life.restarts) = (Stage::Starting, restarts.saturating_add(u32::from(!is_move)));
-        (life.has_moved, life.was_last_moved) = (life.has_moved || is_move, is_move);
+        // A host that crashes before another node can take the actor has not moved it, and its callers must hear of that.
+        let is_stranded = matches!(phase, Some(Phase::Placed(host, epoch))
+            if life.moving != Some(epoch) && (cx.roster.is_dead(host) || cx.suspicion.is_suspect(host)));
+        (life.has_moved, life.was_last_moved) = (life.has_moved || is_move, is_move && !is_stranded);
         announce(state, seq, &mut services.cx);
     } else {
         end(state, seq, ActorEnd::Crashed { exit, restarts }, services);

@@ -1,5 +1,5 @@
 //! Code with *state*, which cannot be discarded and run again. That is an actor, an attempt that has used one or has a
-//! descendant that has, and a generator that has yielded an item which it might not repeat.
+//! descendant that has, a call in a pool's only worker, and a generator that has yielded an item which it might not repeat.
 //!
 //! Invariant: **such code is never shown a failure that may pass**, since it might store a fallback, and a pause would make it
 //! start again. Its read waits, and the readers of its own results are shown the failure instead. An attempt that has already

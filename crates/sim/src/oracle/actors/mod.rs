@@ -91,6 +91,17 @@ impl Oracle {
         }
     }
 
+    /// The worker's task could not be repeated from now on, unless it has been misled and will be anyway.
+    pub fn note_state(&mut self, worker: OwnerId) {
+        if self.running.contains_key(&worker) && !self.may_hold_fallback(worker) {
+            self.actors.with_state.insert(worker);
+        }
+    }
+
+    pub(super) fn has_used_actors(&self, task: TaskId) -> bool {
+        self.actors.users.contains(&task) && self.call_of(task).is_some_and(|call| call.runs.get() == 1)
+    }
+
     pub fn name_granted(&mut self, actor: ActorId) {
         self.actors.granted.insert(actor);
     }
@@ -129,6 +140,7 @@ impl Oracle {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         self.actors.servers.insert(worker);
         self.check_may_start(&call, worker, env)?;
+        self.check_call_has_no_fallback(&call)?;
         env.coverage.count(if call.runs.get() == 0 { "call: run" } else { "call: run again" });
         call.runs.set(call.runs.get() + 1);
         call.attempts.borrow_mut().runs.push(Run::new(worker, call.submitted, None, env.now()));

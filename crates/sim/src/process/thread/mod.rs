@@ -313,6 +313,10 @@ impl Thread {
                 return Some(Progress::Forbidden);
             }
             Step::WriteFile => {}
+            Step::Output => {
+                self.questions.push((client.ask(Request::ConfirmAttempt, scene.env), Question::Output))
+            }
+            Step::Catch => self.attempt()?.catches = true,
             Step::DropViews => client.unpin(std::mem::take(&mut self.views), scene),
             Step::Publish(pick) => {
                 let result = self.row.result(pick)?;
@@ -328,7 +332,9 @@ impl Thread {
             Step::Cancel { pick, force, recursive } => {
                 let result = self.row.result(pick)?;
                 let how = Cancellation { force, recursive };
-                scene.oracle.cancelled(result, how);
+                if !scene.oracle.may_hold_fallback(client.id) {
+                    scene.oracle.cancelled(result, how);
+                }
                 client.send(Request::Cancel(result, how), scene.env);
             }
             Step::Fork(ref picks, ref program) => {
@@ -423,6 +429,9 @@ impl Thread {
             Ending::FilesChanged(_) => Progress::FilesChanged,
             _ => Progress::Done(ending.followable().unwrap_or_default().to_vec()),
         };
+        if attempt.has_caught && matches!(ending, Ending::Returned { .. }) {
+            client.send(Request::Caught(Default::default()), scene.env);
+        }
         client.done(ending, scene);
         client.release(returned, scene);
         progress

@@ -47,6 +47,8 @@ pub enum Question {
     /// Whether a `put` that went straight to the disk may return.
     ConfirmPut(Handle, u64),
     RoomForOutput,
+    /// Whether the task may publish a file.
+    Output,
     RoomForItem(Rc<Value>),
     RoomToDiscard,
     Credit,
@@ -214,6 +216,8 @@ impl Thread {
             (Question::Credit, Reply::Stream(_, StreamReply::Credit(credit))) => {
                 self.on_credit(credit, scene.env.now())
             }
+            (Question::Output, Reply::Waited { ready, .. }) if ready.is_empty() && may_expire => {}
+            (Question::Output, Reply::Waited { .. }) => scene.oracle.published(client.id, scene.env)?,
             (Question::MoreCredit, Reply::Waited { .. }) => {
                 scene.env.coverage.count("stream: waited for credit")
             }
@@ -276,7 +280,12 @@ impl Thread {
         );
         client.is_disrupted |= failure.is_provisional || !is_raised;
         client.has_met_fault |= !failure.is_provisional && !is_raised && !failure.cause.is_withdrawal();
-        self.abort(Abort::Raised);
+        match self.attempt().filter(|attempt| attempt.catches) {
+            Some(attempt) => {
+                attempt.has_caught |= failure.is_provisional || failure.cause == Cause::OwnerLost
+            }
+            None => self.abort(Abort::Raised),
+        }
     }
 
     fn got(
@@ -293,6 +302,7 @@ impl Thread {
             let value = client.read(handle.result, view, &mut pinned, scene)?;
             scene.oracle.hand_out(handle.result, &value, scene.env)?;
             self.attempt().into_iter().for_each(|attempt| attempt.on_got(&value));
+            scene.oracle.note_state_of_child(client.id, handle.result);
             let cover = Cover::Value(handle.result);
             if cover.must_wait(client.id, value.inner.iter().copied()) {
                 self.hold(value.inner.clone(), cover, keep, client, scene.env);

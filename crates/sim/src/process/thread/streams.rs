@@ -146,6 +146,9 @@ impl Thread {
             panic!("only a generator yields")
         };
         let item = attempt.seal(&value, extent, client, scene);
+        if item.doubt.is_some() || !item.inner.is_empty() {
+            scene.oracle.note_state(client.id);
+        }
         let request = ProducerRequest::Yield { item, loaded_names: attempt.loaded_names };
         client
             .send(Request::Stream(StreamRequest::Producer(Generator::Task(attempt.id), request)), scene.env);
