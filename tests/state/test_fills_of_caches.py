@@ -254,6 +254,35 @@ def test_a_modules_lock_of_multiprocessing_is_refused_only_when_it_is_used(run):
     assert run(source, lib) == "['lib.LOCK']"
 
 
+def test_a_write_to_a_read_only_argument_names_the_remedy(run):
+    source = """
+        try:
+            get(remote(lambda it: it.fill(0)).remote(np.ones(3)))
+        except ValueError as error:
+            print(".copy()" in str(error))
+    """
+    assert run(source) == "True"
+
+
+def test_the_error_offers_no_line_that_would_send_a_generator(run):
+    lib = "import types\nMODEL = types.SimpleNamespace(rng=np.random.default_rng(1))\nPATHS = [1]"
+    message = run("lib.MODEL.rng.random(); lib.PATHS.pop(); get(remote(lambda: lib.PATHS).remote())", lib)
+    assert 'tenure.send("lib.PATHS")' in message and 'tenure.local("lib.MODEL", "lib.PATHS")' in message
+
+
+def test_a_worker_that_stays_to_refuse_one_function_fails_no_other(run):
+    source = """
+        lib.PATHS.pop()
+        refused, sound = remote(lambda: lib.PATHS), remote(lambda it: it)
+        for at in range(3):
+            tenure.wait([refused.remote() for _ in range(5)], num_returns=5)
+            print(get(sound.remote(at)), get(sound.map([at])), end=" ")
+        with tenure.Executor(1) as pool:
+            print(pool.submit(abs, -3).result())
+    """
+    assert run(source, "PATHS = [1]") == "0 [0] 1 [1] 2 [2] 3"
+
+
 def test_an_older_actor_returns_its_own_values_by_a_new_serializer(run):
     lib = """
         class Price:

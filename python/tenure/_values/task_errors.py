@@ -33,6 +33,10 @@ ATTACHED = "_tenure_report"
 """The attribute in which an Executor's call sends its report."""
 
 _HEADLINE_LENGTH = 300
+_READ_ONLY = (
+    "The arrays and frames in a task's arguments, and in what `tenure.get` returns, are read-only views of "
+    "shared memory. Call `.copy()` on such a value before changing it."
+)
 _FILE_NOT_SENT = (
     "That path is in the node's copy of the job's code, and the driver did not send such a file. Only files "
     "inside a package travel with it, unless git ignores them. Send it with runtime_env['working_dir'], "
@@ -80,6 +84,8 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
         text += f"\n{_missing_module(error)}"
     if isinstance(error, OSError) and not isinstance(error, TaskError) and _is_about_unsent_file(error):
         text += f"\n{_FILE_NOT_SENT}"
+    if type(error) is ValueError and "read-only" in _summary(error):
+        text += f"\n{_READ_ONLY}"
     frames = _innermost_frames(trace)
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
     _clear_finished_frames(trace)
