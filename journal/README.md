@@ -20,6 +20,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [undoing-a-tasks-changes](undoing-a-tasks-changes.md), [memos](memos.md) | A task's changes are undone in place, and caches last. |
 | [what-caches-and-guards-use](what-caches-and-guards-use.md), [what-a-pools-call-leaves](what-a-pools-call-leaves.md), [parts-that-values-hold](parts-that-values-hold.md) | When a cache lasts, what a pool's calls share, and values that hold parts of globals. |
 | [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md), [ordinary-programs-tried](ordinary-programs-tried.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
+| [what-a-fill-does](what-a-fill-does.md) | A cached function's writes, random numbers and key, and what an undo may leave in a library. |
 | [by-products](by-products.md), [reloads](reloads.md) | Why a worker does not take its caller's caches unasked, and editing a module in a notebook. |
 | [the-fork-oracle](the-fork-oracle.md) | Random calls are compared with real forks of their caller. |
 | [task-state](task-state.md) | A worker proves that its modules equal the caller's, or the task raises. |

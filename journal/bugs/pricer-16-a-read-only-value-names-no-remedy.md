@@ -10,8 +10,8 @@ Values arrive as read-only views at any size, and nothing adds advice to NumPy's
 
 ## Fix
 
-None has been built yet.
+A task's error now says to copy the value first. Small values are still read-only, and an error in the driver has only NumPy's text.
 
 ## Tests
 
-`small_frame_from_get_may_be_edited`.
+`a_write_to_a_read_only_argument_names_the_remedy`. The open case is `small_frame_from_get_may_be_edited`.
