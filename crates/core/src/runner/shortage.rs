@@ -60,6 +60,10 @@ struct Suspect<'a> {
 }
 
 impl Shortage {
+    pub fn is_on(&self) -> bool {
+        !self.limits.is_empty()
+    }
+
     pub fn holds_back(&self, template: &Template, slots: &Slots, pool: &Pool) -> bool {
         let function = (template.job.id, template.function);
         self.limits.iter().any(|limit| {
@@ -122,7 +126,7 @@ impl Runner {
     }
 
     pub fn awaits_memory(&self) -> bool {
-        !self.pool.shortage.limits.is_empty()
+        self.pool.shortage.is_on()
     }
 
     /// Call it on every tick.

@@ -1,6 +1,8 @@
 //! A worker that leaks, beside one that does not.
 
-use tenure_sim::plan::{Fault, Task};
+use std::time::Duration;
+
+use tenure_sim::plan::{Fault, Pick, Step, Task};
 
 use crate::script::*;
 
@@ -36,7 +38,7 @@ fn a_slow_leak_is_stopped_by_its_node() {
 fn a_leak_that_outruns_the_readings_costs_one_worker_and_is_named() {
     // Word of the kernel's kill is slow, so readings are taken while the memory is on its way back.
     let mut script = leaking(20 << 30);
-    script.0.pace.channel = std::time::Duration::from_millis(100);
+    script.0.pace.channel = Duration::from_millis(100);
     // Its task can be as slow to reach the worker. If it has not begun by the kill, it rightly runs on another.
     let named = "error: worker died for memory";
     script.check_until_seen(named, 1, |report| {
@@ -44,5 +46,18 @@ fn a_leak_that_outruns_the_readings_costs_one_worker_and_is_named() {
         saw(report, "process: killed for memory", ..1);
         saw(report, "error", ..=report.coverage.total(named).min(1));
         saw(report, "task: run again", 0..=0);
+    });
+}
+
+/// Node 1 runs one of the two tasks for a minute after the kill, and node 2 joins only afterwards.
+#[test]
+fn a_task_that_waits_for_memory_moves_to_a_node_with_room() {
+    let task = || submit(Task::new([sleep(50.0)], vec![value(SMALL, &[])]), &[], &[]);
+    let read = Step::Peek(vec![Pick::At(0), Pick::At(1)], Duration::from_secs(70));
+    let mut script = Script::new(2, [task(), task(), read]).at(2.0, Fault::MemoryLow(1));
+    script.0.nodes[2].starts_after = Duration::from_secs(5);
+    script.check(|report| {
+        saw(report, "process: killed for memory", 1..=1);
+        saw(report, "get: expired", ..1);
     });
 }
