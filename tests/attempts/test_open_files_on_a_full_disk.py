@@ -12,15 +12,6 @@ from support.marks import REPRODUCTION
 
 pytestmark = REPRODUCTION
 
-OPEN_CASES = {
-    "test_no_row_is_lost_without_an_error[full-actor]": "strain-2",
-    "test_rows_after_the_last_error_are_in_the_file[full-actor]": "strain-9",
-}
-EXPECTED_ERRORS = {
-    "test_no_row_is_lost_without_an_error": "no error came",
-    "test_rows_after_the_last_error_are_in_the_file": "no error came",
-}
-
 
 class Writer:
     """It checks every call, as a careful native library does."""
@@ -45,6 +36,9 @@ class Log:
 
     def write(self, number):
         self.file.write(f"{number:099}\n")
+
+    def rest(self):
+        pass
 
     def close(self):
         self.file.close()
@@ -102,3 +96,13 @@ def test_no_row_is_lost_without_an_error(sandboxed, is_actor, is_full):
 @DISKS
 def test_rows_after_the_last_error_are_in_the_file(sandboxed, is_actor, is_full):
     sandboxed(write_many_rows, is_actor, is_full)
+
+
+def write_then_rest():
+    _, succeeds = start(Log, is_actor=True, is_full=True)
+    outcomes = [succeeds(*it) for it in [("write", 1), ("rest",), ("write", 2), ("rest",)]]
+    assert outcomes == [False, True, False, True]
+
+
+def test_only_the_calls_that_write_to_a_full_disk_fail(sandboxed):
+    sandboxed(write_then_rest)

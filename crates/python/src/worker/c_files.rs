@@ -2,9 +2,13 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
+use std::fs;
+use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 
 use libc::FILE;
+use pyo3::PyResult;
+use pyo3::exceptions::PyOSError;
 use rustix::event::{EventfdFlags, eventfd};
 
 unsafe extern "C" {
@@ -22,9 +26,28 @@ unsafe extern "C" {
 }
 
 /// `fflush(NULL)` would wait for any thread that is blocked in a read.
-pub fn flush() {
-    // SAFETY: the file is open, and locked.
-    each_with_unwritten_bytes(|file| _ = unsafe { libc::fflush(file) });
+///
+/// The C library discards a buffer that it has failed to write, so the program's own checks would find nothing wrong. This
+/// reports that for a file on a disk, other than the standard streams.
+pub fn flush() -> PyResult<()> {
+    let mut outcome = Ok(());
+    each_with_unwritten_bytes(|file| {
+        // SAFETY: the file is open, and locked.
+        if unsafe { libc::fflush(file) } != 0 {
+            let error = io::Error::last_os_error();
+            // SAFETY: as above.
+            let descriptor = unsafe { libc::fileno(file) };
+            let is_a_file = fs::metadata(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.is_file());
+            if descriptor > libc::STDERR_FILENO && is_a_file {
+                outcome = Err((descriptor, error));
+            }
+        }
+    });
+    outcome.map_err(|(descriptor, error)| {
+        let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+        let text = format!("Bytes that native code has written to {} are lost", path.display());
+        PyOSError::new_err((error.raw_os_error(), format!("{text}: {error}")))
+    })
 }
 
 pub fn discard(descriptors: &[RawFd]) {
@@ -37,7 +60,7 @@ pub fn discard(descriptors: &[RawFd]) {
 }
 
 /// It leaves out those that another thread is using.
-fn each_with_unwritten_bytes(act: impl Fn(*mut FILE)) {
+fn each_with_unwritten_bytes(mut act: impl FnMut(*mut FILE)) {
     // SAFETY: no file is opened or closed while glibc's list of them is locked.
     unsafe {
         _IO_list_lock();
@@ -60,7 +83,7 @@ fn each_with_unwritten_bytes(act: impl Fn(*mut FILE)) {
 pub fn finalize_libraries() {
     // SAFETY: a null pointer stands for every library.
     unsafe { __cxa_finalize(std::ptr::null_mut()) };
-    flush();
+    _ = flush(); // The interpreter may have gone, so nothing can be raised.
 }
 
 /// It changes when a file is left open, and is far cheaper to find than a list of them.
