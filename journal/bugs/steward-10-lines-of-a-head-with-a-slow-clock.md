@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "wrong answer
 
 **A way round it.** Keep the heads' clocks in step, or read the files under `logs/`.
 
-**The fix.** There is none yet.
+**The fix.** `Archive::append_log` gives each file a later name than the log's last, which it lists once for each job and head. Files that an older head has saved out of order stay so.
 
-**The test.** Run `pytest --runxfail tests/operations/test_fleets_that_are_being_changed.py -k "head_with_a_slow_clock"`.
+**The test.** Run `pytest tests/operations/test_fleets_that_are_being_changed.py -k "head_with_a_slow_clock"`.
+
+**The cost.** One listing for each job that prints.

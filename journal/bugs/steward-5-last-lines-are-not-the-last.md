@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "wrong answer
 
 **A way round it.** Give `-n` a number that is larger than the log.
 
-**The fix.** There is none yet.
+**The fix.** `Archive::log` reads on until its lines are all newer than the next file's name, and keeps the newest. `append_log` makes that name later than the file's own lines, whatever the clocks say.
 
-**The test.** Run `pytest --runxfail tests/operations/test_fleets_that_are_being_changed.py -k "last_that_were_printed"`.
+**The test.** Run `pytest tests/operations/test_fleets_that_are_being_changed.py -k "last_that_were_printed"`.
+
+**The cost.** A read may open a few more files.

@@ -18,6 +18,7 @@ use crate::words;
 /// So many old records are looked at in one step, between which newer ones are saved.
 const PRUNED_AT_ONCE: usize = 8;
 const REMOVALS: &str = "removed-before";
+const REMEMBERED_LOGS: usize = 10_000;
 const RECORDS_IN_A_PAGE: usize = 128;
 /// A search lists the records again once the last listing is so many times as old as it took, since a backup may have
 /// been restored.
@@ -32,6 +33,8 @@ pub(super) struct Archive {
     pruned_to: Key,
     /// What the address last led to.
     identity: Option<String>,
+    /// The name of the last file of each log that this head has added to. It saves a listing for each file.
+    last_log_dates: BTreeMap<JobId, u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,12 +53,20 @@ pub(super) struct Found {
 
 impl Archive {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, index: None, stale_at: Instant::now(), pruned_to: Key::default(), identity: None }
+        Self {
+            storage,
+            index: None,
+            stale_at: Instant::now(),
+            pruned_to: Key::default(),
+            identity: None,
+            last_log_dates: BTreeMap::new(),
+        }
     }
 
     /// The next call lists the records again, and so finds those that another head has saved.
     pub fn forget_index(&mut self) {
         (self.index, self.pruned_to) = (None, Key::default());
+        self.last_log_dates.clear();
     }
 
     /// Whether the address leads to other files than it did. It fails if the folder has gone, since writing would make
@@ -120,11 +131,22 @@ impl Archive {
         Ok((self.read(&keys)?, keys.get(RECORDS_IN_A_PAGE - 1).map(Key::name)))
     }
 
-    /// Adds a file to a job's log, and returns its path and size.
+    /// Adds a file to a job's log, and returns its path and size. Whatever this head's clock says, the file's name is later
+    /// than those of the log's other files, and than its own lines.
     pub fn append_log(&mut self, job: JobId, lines: &[Line]) -> io::Result<(String, usize)> {
         let text: String =
             lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n")).collect::<io::Result<_>>()?;
-        let path = format!("logs/{job}/{:.0}.jsonl", words::now() * 1e6);
+        let last = match self.last_log_dates.get(&job) {
+            Some(&date) => date,
+            None => self.dates_of_log(job)?.pop().unwrap_or_default(),
+        };
+        let newest = lines.iter().map(|line| line.at).fold(words::now(), f64::max);
+        let date = ((newest * 1e6).ceil() as u64).max(last.saturating_add(1));
+        if self.last_log_dates.len() >= REMEMBERED_LOGS {
+            self.last_log_dates.clear();
+        }
+        self.last_log_dates.insert(job, date);
+        let path = format!("logs/{job}/{date}.jsonl");
         self.write(&path, &text).map(|()| (path, text.len()))
     }
 
@@ -138,15 +160,16 @@ impl Archive {
     /// The job's last lines. A damaged line is left out, and its file is named.
     pub fn log(&mut self, job: JobId, task: Option<&str>, count: usize) -> io::Result<Log> {
         let (folder, mut damaged) = (format!("logs/{job}"), BTreeSet::new());
-        let (mut files, mut lines, mut bytes) = (self.storage.names(&folder)?, Vec::new(), 0);
-        files.retain(|name| name.strip_suffix(".jsonl").is_some_and(|saved| saved.parse::<u64>().is_ok()));
+        let (mut files, mut lines, mut bytes) = (self.dates_of_log(job)?, Vec::<(Line, u64)>::new(), 0);
         // A new head saves again all that each node still has. So an older file counts only for earlier lines.
         let mut oldest = BTreeMap::new();
-        while lines.len() < count
-            && bytes < Window::MAX_BYTES
-            && let Some(name) = files.pop()
-        {
-            let path = format!("{folder}/{name}");
+        while let Some(date) = files.pop() {
+            // A later file may have older lines, but no file has a line that is newer than its name.
+            let is_full = lines.len() >= count || bytes >= Window::MAX_BYTES;
+            if is_full && lines.last().is_none_or(|(line, _)| line.at * 1e6 > date as f64) {
+                break;
+            }
+            let path = format!("{folder}/{date}.jsonl");
             let text = self.storage.read(std::slice::from_ref(&path))?.pop().flatten().unwrap_or_default();
             let seen_from = oldest.clone();
             for json in text.lines().rev() {
@@ -159,14 +182,22 @@ impl Archive {
                     line.node.clone(),
                     line.at.min(oldest.get(&line.node).copied().unwrap_or(f64::MAX)),
                 );
-                if is_new && lines.len() < count && bytes < Window::MAX_BYTES && line.is_of(task) {
+                if is_new && line.is_of(task) {
                     bytes += json.len() as u64;
-                    lines.push(line);
+                    lines.push((line, json.len() as u64));
+                }
+            }
+            if lines.len() >= count || bytes >= Window::MAX_BYTES || files.is_empty() {
+                lines.sort_by(|(a, _), (b, _)| b.at.total_cmp(&a.at));
+                while let Some(&(_, size)) = lines.last()
+                    && (lines.len() > count || bytes - size >= Window::MAX_BYTES)
+                {
+                    bytes -= size;
+                    lines.pop();
                 }
             }
         }
-        lines.reverse();
-        lines.sort_by(|a, b| a.at.total_cmp(&b.at));
+        let lines = lines.into_iter().rev().map(|(line, _)| line).collect();
         let damaged = damaged.into_iter().reduce(|all, path| format!("{all}, {path}"));
         let trouble = damaged.map(|paths| format!("Damaged lines are left out of {paths}."));
         Ok(Log::saved(lines, bytes >= Window::MAX_BYTES, trouble))
@@ -214,6 +245,15 @@ impl Archive {
 
     fn removal_marks(&mut self) -> io::Result<Vec<u64>> {
         Ok(self.storage.names(REMOVALS)?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// The names of a log's files, in the order in which they were saved.
+    fn dates_of_log(&mut self, job: JobId) -> io::Result<Vec<u64>> {
+        let names = self.storage.names(&format!("logs/{job}"))?;
+        let mut dates: Vec<_> =
+            names.iter().filter_map(|name| name.strip_suffix(".jsonl")?.parse().ok()).collect();
+        dates.sort_unstable();
+        Ok(dates)
     }
 
     fn write(&mut self, path: &str, text: &str) -> io::Result<()> {
