@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "broken promi
 
 **A way round it.** Keep five nodes without `--spot`, and drain one node at a time.
 
-**The fix.** There is none yet.
+**The fix.** A draining node takes no relaunch, and recruits other standbys meanwhile. A spot node leaves a relaunch to a standby that lasts for up to 10 s (`Supervisor._leaves_it_to_others`).
 
-**The test.** Run `pytest --runxfail tests/operations/test_fleets_that_are_being_changed.py -k "on_a_node_that_lasts or use_up_a_jobs_restart"`.
+**The test.** Run `pytest tests/operations/test_fleets_that_are_being_changed.py -k "on_a_node_that_lasts or use_up_a_jobs_restart"`.
+
+**The cost.** A relaunch on a spot node may start 10 s later. If every node is draining, the job waits for a new one.

@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "broken promi
 
 **A way round it.** Mount the folder on every node, or keep `tenure wait` running.
 
-**The fix.** There is none yet.
+**The fix.** If some of the first four nodes refuse, `Supervisor.recruit` asks the others whether they can read the run, and fills the places with those that can. `tenure submit` itself still tries only three nodes, and says why they have refused.
 
-**The test.** Run `pytest --runxfail tests/operations/test_fleets_that_are_being_changed.py -k "can_read_the_run_stands_by"`.
+**The test.** Run `pytest tests/operations/test_fleets_that_are_being_changed.py -k "can_read_the_run_stands_by"`.
+
+**The cost.** While a preferred node refuses, each other node is asked once every 5 s.

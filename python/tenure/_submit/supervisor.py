@@ -24,6 +24,8 @@ _ANSWER_S = 3
 _RECRUIT_EVERY_S = 5.0
 _OTHERS_FIRST_S = 3.0
 """After a launch has died here, the standbys have this long to take the next."""
+_LASTING_FIRST_S = 10.0
+"""A spot node leaves a launch to a standby that lasts for this long."""
 
 
 class Supervisor:
@@ -44,6 +46,8 @@ class Supervisor:
         self._recruited = set[int]()
         """All that have been standbys. One that was out of reach for a while still stands by."""
         self._is_abandoned = False
+        self._passed_over = 0, 0.0
+        """The launch whose successor it has last left to others, and since when."""
         self._killed: Outcome | None = None
 
     def start(self) -> None:
@@ -94,9 +98,15 @@ class Supervisor:
             "stand_by",
             {"address": self._address, "id": self.job.id, "user": self.job.user},
         )
-        self._standbys = [
-            *self._cluster.ask_all([it.node for it in others[:_STANDBYS]], request, int(LEASE_S)).by_node
-        ]
+        nodes = [it.node for it in others]
+        first, rest = nodes[:_STANDBYS], nodes[_STANDBYS:]
+        standbys, silent = self._cluster.ask_all(first, request, int(LEASE_S))
+        if rest and (refusals := len(set(first).difference(standbys, silent))):
+            check: agents.Request = "check", {"address": self._address, "id": self.job.id}
+            readers = self._cluster.ask_all(rest, check, agents.QUICK_S).by_node
+            spares = [it for it in rest if it in readers][:refusals]
+            standbys |= self._cluster.ask_all(spares, request, int(LEASE_S)).by_node
+        self._standbys = [*standbys]
         self._recruited = self._recruited.union(self._standbys)
         return len(self._standbys)
 
@@ -134,8 +144,25 @@ class Supervisor:
             not_before = began + LINGERING_S if last and self._launches.may_have_tasks(last) else began
             if last and last.number > self.job.restarts:
                 self.submission.end(last, Outcome(1, "was lost with its machine, and has no restarts left"))
+            elif last and self._leaves_it_to_others(last):
+                return False
             elif self._launches.make(claim := Claim.after(last)._replace(manifest={"node": str(self._node)})):
                 return self._run(claim, not_before)
+        return False
+
+    def _leaves_it_to_others(self, last: Claim) -> bool:
+        """A launch on a node that is about to leave would use up a restart for nothing."""
+        if self._passed_over[0] != last.number:
+            self._passed_over = last.number, time.monotonic()
+        with contextlib.suppress(ClusterConnectionError):
+            hosts = {it.node: it for it in self._cluster.hosts()}
+            if not self.job.is_shared or (own := hosts.get(self._node)) is None:
+                return False
+            lasting = {node for node, it in hosts.items() if not (it.is_spot or it.is_draining)}
+            is_early = time.monotonic() < self._passed_over[1] + _LASTING_FIRST_S
+            if own.is_draining or (own.is_spot and lasting and is_early):
+                self.recruit()
+                return own.is_draining or not lasting.isdisjoint(self._standbys)
         return False
 
     def _run(self, claim: Claim, not_before: float) -> bool:
