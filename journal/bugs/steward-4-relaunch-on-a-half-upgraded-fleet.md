@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "wrong answer
 
 **A way round it.** Upgrade all nodes before a relaunch, or give the job its packages in `runtime_env`.
 
-**The fix.** There is none yet.
+**The fix.** Every worker of a job with a run reports its versions, and compares them with those of the run's earlier launches. Before it imports a package that differs, it waits for the driver, which stops with a `ResumeError`. A relaunch no longer adds versions to a package that the run knows, unless `resume_despite` names it.
 
-**The test.** Run `pytest --runxfail tests/operations/test_fleets_that_are_being_changed.py -k "mix_two_versions_of_a_package"`.
+**The test.** Run `pytest tests/operations/test_fleets_that_are_being_changed.py -k "mix_two_versions_of_a_package"`.
+
+**The cost.** Each new worker of such a job waits for two more answers from its node. A pool that no earlier launch used, and that has other versions, needs `resume_despite`.

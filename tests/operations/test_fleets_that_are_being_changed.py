@@ -17,14 +17,8 @@ from support.scenes.operators import office as office
 from support.trace import eventually
 
 OPEN_CASES = {
-    "test_a_relaunch_does_not_mix_two_versions_of_a_package[half upgraded]": "steward-4",
-    "test_the_last_lines_of_a_log_are_the_last_that_were_printed[restarted]": "steward-5",
-    "test_a_script_is_launched_again_on_a_node_that_lasts[killed]": "steward-6?",
-    "test_a_node_that_is_draining_does_not_use_up_a_jobs_restart[draining]": "steward-6",
-    "test_a_node_that_can_read_the_run_stands_by[4]": "steward-7",
     "test_an_idle_node_leaves_after_its_agent_has_died[agent]": "steward-8",
     "test_no_second_machine_is_started_for_a_task_while_one_is_on_its_way[draining]": "steward-9",
-    "test_a_log_has_the_lines_that_a_head_with_a_slow_clock_has_saved[30]": "steward-10",
 }
 
 SLOW_CLOCK = """

@@ -1,7 +1,7 @@
 """Installed packages do not travel, so the user is told when a node has other versions than the driver.
 
 Versions are read from the names of metadata folders, since `importlib.metadata` is too slow for the start of
-every worker. A worker whose packages are the driver's sends nothing.
+every worker. A worker whose packages are the driver's sends nothing, unless its job has a run.
 """
 
 import contextlib
@@ -18,6 +18,11 @@ from tenure._native import Client, checksum
 
 REPORT_PREFIX = "report/"
 """A worker tells its driver something by asking for a key with this prefix. It is answered at once."""
+VERSIONS_PREFIX = REPORT_PREFIX + "versions/"
+IMPORT_PREFIX = "import/"
+SAVED_KEY = "saved_packages"
+"""For a job with a run, the versions of each package that the workers of its earlier launches had."""
+_PACKAGES_PER_REPORT = 200
 
 _METADATA_FOLDER = re.compile(r"([^-]+)-([^-]+)(-.*)?\.(dist|egg)-info")
 
@@ -84,8 +89,9 @@ class Inventory(NamedTuple):
 class Differences:
     """The worker's side. It reports all differences at its start, and one again if a task imports it."""
 
-    def __init__(self, client: Client, drivers_checksum: str) -> None:
+    def __init__(self, client: Client, drivers_checksum: str, has_a_run: bool) -> None:
         self._client = client
+        self._unlike_the_run: dict[str, tuple[str, str]] = {}
         self._by_module: dict[str, tuple[str, str]] = {}
         if (here := Inventory.of_this_process()).checksum() != drivers_checksum:
             drivers = json.loads(client.want("packages"))
@@ -95,8 +101,28 @@ class Differences:
                     self._by_module |= dict.fromkeys(found.modules(), (name, found.version))
         if self._by_module:
             self._report(self._by_module, imported=sorted(self._by_module.keys() & sys.modules.keys()))
+        if has_a_run:
+            self._compare_with_the_run(here)
+
+    def _compare_with_the_run(self, here: Inventory) -> None:
+        """Every worker does, since nodes may differ. Only a package that it imports can change a result."""
+        versions = sorted((name, it.version) for name, it in here.distributions.items() if name != "tenure")
+        for at in range(0, len(versions), _PACKAGES_PER_REPORT):
+            self._client.want(VERSIONS_PREFIX + json.dumps(dict(versions[at : at + _PACKAGES_PER_REPORT])))
+        saved = json.loads(self._client.want(SAVED_KEY)) or {}  # A submitted job may have been given no run.
+        for name, version in versions:
+            if version not in saved.get(name, [version]):
+                self._unlike_the_run |= dict.fromkeys(here.distributions[name].modules(), (name, version))
+        for module in self._unlike_the_run.keys() & sys.modules.keys():
+            self._ask_to_use(module)
+
+    def _ask_to_use(self, module: str) -> None:
+        """The driver ends its session before it answers."""
+        if (unlike := self._unlike_the_run.get(module)) is not None:
+            self._client.want(IMPORT_PREFIX + json.dumps(dict([unlike])))
 
     def note_import(self, module: str) -> None:
+        self._ask_to_use(module)
         if (difference := self._by_module.pop(module, None)) is not None:
             self._report({module: difference}, imported=[module])
 

@@ -15,9 +15,12 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `pins`, `missed`, `first/NAME` | What has changed since earlier calls: see `pins` |
 | `baseline/CHECKSUM` | The digests of the job's modules: see `_state.baselines` |
 | `packages` | The versions of the driver's installed packages |
+| `saved_packages` | The versions that the workers of a run's earlier launches had |
+| `import/...` | Nothing, once the driver has judged the version of a package that the key names |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
 | `report/output/...` | Nothing. The key names a file that a task has written: see `outputs` |
+| `report/versions/...` | Nothing. The key has the versions of a worker's packages. |
 | `report/...` | Nothing. The key says which versions differ on a node. |
 """
 
@@ -98,6 +101,9 @@ class Sender:
         """The files of the modules in those folders."""
         self.on_found: Callable[[], None] = lambda: None
         """It is called for each new one, before the task gets it."""
+        self.versions_of_workers: list[dict[str, str]] = []
+        self.imported_by_workers: dict[str, str] = {}
+        """The packages that they have imported in other versions than the run's. `on_found` is called too."""
         self._pin(pins.Pins())
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
@@ -291,7 +297,13 @@ class Sender:
 
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
-            if key.startswith(questions.PREFIX):
+            if key.startswith(packages.IMPORT_PREFIX):
+                self.imported_by_workers |= json.loads(key.removeprefix(packages.IMPORT_PREFIX))
+                self.on_found()
+                self._client.offer(key, b"")
+            elif key.startswith(packages.VERSIONS_PREFIX):
+                self.versions_of_workers.append(json.loads(key.removeprefix(packages.VERSIONS_PREFIX)))
+            elif key.startswith(questions.PREFIX):
                 self._client.offer(key, questions.answer(key, self._subjects))
             elif key.startswith(outputs.PREFIX):
                 self.outputs.note(key)

@@ -73,6 +73,8 @@ class Manifest:
         self._sent_modules = set[str]()
         self._unchecked_modules = set[str]()
         self._late_files: dict[str, str] = {}
+        self.saved_versions: dict[str, list[str]] = {}
+        """Those that the workers of earlier launches had, of the packages that must stay the same."""
         self._searched: object = None
         self._imports_of_tasks = task_imports.TaskImports(os.path.dirname(script_path()))
 
@@ -94,6 +96,11 @@ class Manifest:
             key: it
             for key, it in of_tasks.items()
             if _kind(key) == task_imports.LATE_FILE and "module" not in self._despite
+        }
+        self.saved_versions = {
+            _name(key): it.split(" or ")
+            for key, it in old.items()
+            if _kind(key) == "worker_package" and {_kind(key), _name(key)}.isdisjoint(self._despite)
         }
         self._unchecked_modules = {_name(it) for it in old if _kind(it) == "module"}
         self.check_modules()
@@ -119,7 +126,9 @@ class Manifest:
             )
 
     def check_found_files(self) -> None:
-        """A task is about to import one, whether or not this launch has written it."""
+        """A task is about to import one, whether or not this launch has written it. Or it is a package."""
+        if (code := sender.current) is not None and code.imported_by_workers:
+            self.check_worker(code.imported_by_workers.copy())
         if self._late_files and (code := sender.current) is not None:
             found = {_name(key): it for key, it in self._imports_of_tasks.files(code).items()}
             self._compare({key: (it, found.get(_name(key), it)) for key, it in self._late_files.items()})
@@ -130,21 +139,21 @@ class Manifest:
             self._sent_modules |= new
 
     def note_worker(self, versions: Mapping[str, str]) -> None:
-        """Nodes may differ, so a run has every version with which a value was saved."""
-        self._add({f"worker_package {name}": self._with_version(name, it) for name, it in versions.items()})
+        """Nodes may differ, so a run has all the versions of the launch that first met a package."""
+        new = versions.keys() - self.saved_versions.keys()
+        self._add({f"worker_package {it}": self._with_version(it, versions[it]) for it in new})
 
     def check_worker(self, versions: Mapping[str, str]) -> None:
-        known = {f"worker_package {name}": it for name, it in versions.items()}
-        old = {key: self.entries[key] for key in known if key in self.entries}
-        self._compare(
-            {key: (it, known[key]) for key, it in old.items() if known[key] not in it.split(" or ")}
-        )
+        saved = {it: " or ".join(self.saved_versions[it]) for it in versions.keys() & self.saved_versions}
+        self._compare({f"worker_package {name}": (it, versions[name]) for name, it in saved.items()})
         self.note_worker(versions)
 
     def take_additions(self) -> dict[str, str]:
         self.note_sent_modules()
         if (code := sender.current) is not None:
             self._add(self._imports_of_tasks.entries(code))
+            while code.versions_of_workers:
+                self.note_worker(code.versions_of_workers.pop())
         with self._lock:
             additions, self._additions = self._additions, {}
         return additions
