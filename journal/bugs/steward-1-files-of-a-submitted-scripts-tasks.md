@@ -14,6 +14,10 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "lost data" (
 
 **A way round it.** Give tasks an absolute path on a shared file system, or return the data to the script.
 
-**The fix.** There is none yet.
+**The fix.** The job's setup names the launch's folder. A worker whose machine lacks it notes each file that Python writes by a relative path or within that folder, and each folder that it makes (`_code/unsent/submitted.py`). The task fails if such a file is still there as it ends, and the driver has no equal. Logs, hidden files and scratch files that are removed again are exempt. [The decision](../the-copy-of-a-submitted-folder.md) says why the files are not carried back.
 
-**The test.** Run `pytest --runxfail tests/operations/test_what_a_submitted_script_misses.py -k "write_in_the_scripts_folder_are_not_lost"`.
+**What is left.** Native code and commands raise no audit event, so their files are found only in a folder that the task has made from Python. The row and `test_each_way_to_write_on_another_machine_fails_the_job[native]` are for that.
+
+**The test.** Run `pytest tests/operations/test_what_a_submitted_script_misses.py -k "write_in_the_scripts_folder_are_not_lost"`.
+
+**The cost.** A task that leaves a file by a relative path now fails, even if nobody wants that file. Such a worker has one more audit hook.

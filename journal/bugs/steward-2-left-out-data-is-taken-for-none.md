@@ -14,6 +14,10 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "wrong answer
 
 **A way round it.** Keep data on a shared file system, and use its absolute path.
 
-**The fix.** There is none yet.
+**The fix.** `tenure submit` stores the names that it leaves out, in the folder and up to three folders above it (`_code/left_out.py`). A listing by the script's or a task's own code raises if it would have found one of them, unless the job has since made that file.
 
-**The test.** Run `pytest --runxfail tests/operations/test_what_a_submitted_script_misses.py -k "leaves_out_is_not_taken_for_none"`.
+**What is left.** A look for one file, as by `os.path.exists`, is not checked. Nor is a listing by a library or a command, or one before `import tenure`. The row and `test_the_script_does_not_go_on_without_data_that_was_left_out[lookup]` are for that.
+
+**The test.** Run `pytest tests/operations/test_what_a_submitted_script_misses.py -k "leaves_out_is_not_taken_for_none"`.
+
+**The cost.** A submission has a new header, whose sample is `submission-6`. A job that lists a folder with ignored files now raises, even if it would have passed over those files.

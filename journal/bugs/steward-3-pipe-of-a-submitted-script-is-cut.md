@@ -14,6 +14,8 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "lost data" (
 
 **A way round it.** Close the pipe and wait for the command before the script ends.
 
-**The fix.** There is none yet.
+**The fix.** After status 0, the launch waits for the commands of the script's group that were fed through a pipe, and for busy ones that have a file to save open (`_submit/unfinished_commands.py`). If one is still at work after 5 minutes, or is killed with its node, the launch does not succeed.
 
-**The test.** Run `pytest --runxfail tests/operations/test_what_a_submitted_script_misses.py -k "through_a_pipe_is_saved_whole"`.
+**The test.** Run `pytest tests/operations/test_what_a_submitted_script_misses.py -k "through_a_pipe_is_saved_whole"`.
+
+**The cost.** A job that leaves an idle server with a log in its folder ends 2 s later. One whose server ignores the end of a pipe, or stays busy with such a log, fails after 5 minutes.

@@ -10,8 +10,12 @@ A tester of limits found it. An actor's native code writes to an open file while
 
 ## Fix
 
-None has been built yet.
+`c_files::flush` reports a failed `fflush` of a file on a disk, and the call raises `OSError` with that file's path.
 
 ## Test
 
 `no_row_is_lost_without_an_error` in `tests/attempts/test_open_files_on_a_full_disk.py`.
+
+## Cost
+
+A native library's log on a full disk now fails the call that wrote to it.

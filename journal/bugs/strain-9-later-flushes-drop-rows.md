@@ -10,8 +10,12 @@ A tester of limits found it. An actor writes rows to an open text file on a full
 
 ## Fix
 
-None has been built yet.
+`_flush_file` raises whenever a failing file has been given new bytes since its last failure. A call that has written nothing still succeeds.
 
 ## Test
 
 `rows_after_the_last_error` in `tests/attempts/test_open_files_on_a_full_disk.py`.
+
+## Cost
+
+None while flushes succeed.

@@ -368,6 +368,14 @@ def test_the_submissions_of_format_3_keep_the_values_of_runs_that_nothing_has_co
     assert reopened["checkpoints"] == 1
 
 
+def test_a_submission_of_format_6_knows_what_it_has_left_out(desk, tmp_path):
+    """It was stored, and has had no launch. Never make this sample again."""
+    run = shutil.copytree(Path(__file__).with_name("samples") / "submission-6", tmp_path / "sample")
+    desk.start(1)
+    assert command("wait", "6a00000001", f"--run={run}").returncode == 0
+    assert printed_by("6a00000001") == ["refused trades/*.csv", "refused ../quotes/*", "found 1"]
+
+
 def test_the_submissions_of_a_draft_of_format_2_are_taken_up(desk, tmp_path):
     """One has a link to data that this machine lacks. The other has succeeded, and closes a run."""
     run = shutil.copytree(Path(__file__).with_name("samples") / "submission-2-draft", tmp_path / "sample")

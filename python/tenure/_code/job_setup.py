@@ -12,11 +12,12 @@ from collections.abc import Callable
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure._code import folders, imports, local, packages, parcels, precedence, unsent
+from tenure._code import folders, imports, left_out, local, packages, parcels, precedence, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._code.unsent import submitted
 from tenure._interpreter import worker_environment
 from tenure._native import Client, FolderWatch
 
@@ -51,6 +52,8 @@ class Setup(NamedTuple):
     """How often the driver was given `-O`, which turns assertions off."""
     has_a_run: bool = False
     """Whether it saves checkpoints."""
+    launch_folder: tuple[str, str | None] | None = None
+    """That of a submitted script, with its `folders.identity`."""
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":
@@ -68,6 +71,7 @@ class Setup(NamedTuple):
             env_vars=env.env_vars,
             command_line=list(map(str, sys.argv)),
             log_to_driver=log_to_driver,
+            launch_folder=left_out.launch_folder(),
         )
 
     @classmethod
@@ -97,7 +101,7 @@ class Setup(NamedTuple):
         worker_environment.of_the_job = self.env_vars
         sys.argv[:] = self.command_line or sys.argv
         parcels.load_unpacker()
-        differences = packages.Differences(client, self.packages_checksum)
+        differences = packages.Differences(client, self.packages_checksum, self.has_a_run)
         guard = Guard(client, self.job_key, pack_error)
         importer = Importer(client, guard, differences, check_stub)
         sent = [importer.add_py_module(parcel) for parcel in self.py_modules]
@@ -121,6 +125,8 @@ class Setup(NamedTuple):
         sys.meta_path.insert(0, importer)
         importer.note_start()
         unsent.watch(client, self.folder, self.import_paths, self.working_dir is not None)
+        if self.launch_folder is not None:
+            submitted.watch_worker(client, *self.launch_folder)
         return guard.watch
 
 

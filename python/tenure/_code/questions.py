@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Any
 
-from tenure._code import local
+from tenure._code import left_out, local
 from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
@@ -31,6 +31,7 @@ _SAFE_SUBJECTS = {
     "is_only_advanced",
     "is_unseeded",
     "left_changed",
+    "left_out",
     "loss_of_files",
     "outputs",
     "saved_at_exit",
@@ -62,6 +63,7 @@ def answer(key: str, others: Subjects) -> bytes:
         "files": lambda paths: list(filter(os.path.isfile, paths)),
         "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
+        "left_out": left_out.matching,
         "size": os.path.getsize,
         "content": content_of,
         **others,

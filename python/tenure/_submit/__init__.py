@@ -17,5 +17,6 @@ the job's run, and the head has no part in it.
 | `written_files` | An agent | The files that the script writes in its folder |
 | `outages` | An agent | Trying again while the storage fails |
 | `driver` | An agent | The script's process |
+| `unfinished_commands` | An agent | The commands that the script has left at work |
 | `exit_note` | The script | Whether it was killed, and whether its error was its own |
 """

@@ -6,15 +6,18 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 from tenure._api import job_notes
 from tenure._native import Fence, register_script
 from tenure._submit import exit_note
+from tenure._submit.unfinished_commands import UnfinishedCommands
 
 _MOST_UNSAVED_BYTES = 64 << 20
 _LAST_OUTPUT_S = 2.0
+_POLL_S = 0.05
 _ROOM_PATIENCE_S = 30.0
 _LAST_BYTES = 2 << 20
 """More than a pipe holds. So much is taken beyond the limit once the script has ended."""
@@ -87,6 +90,11 @@ class Driver:
         longest_pause_s: float | None,
     ) -> None:
         self._fence, self._output = Fence(), output
+        self._files, self._is_killed = folder.parents[1], False
+        self._ending = threading.RLock()
+        self._commands: UnfinishedCommands | None = None
+        self.cut_short: list[str] = []
+        """The commands that were still at work as the group of a script that had succeeded was killed."""
         self._note_file, self._runs_file = scratch / "exit-note", scratch / "runs"
         notes = {exit_note.VARIABLE: str(self._note_file), job_notes.VARIABLE: str(self._runs_file)}
         notes[job_notes.SUPERVISOR] = str(os.getpid())
@@ -100,6 +108,8 @@ class Driver:
             start_new_session=True,
             preexec_fn=self._fence.enter,
         )
+        assert self._process.stdout is not None
+        self._pipe = f"pipe:[{os.fstat(self._process.stdout.fileno()).st_ino}]"
         try:
             self._fence.watch(self._process.pid, longest_pause_s)
             register_script(self._process.pid, environment.get("TENURE_USER", ""))
@@ -111,15 +121,30 @@ class Driver:
 
     def status(self, within_s: float) -> int | None:
         """`None` while it runs. Once it has ended, so have its processes, but for a success's daemons."""
-        try:
-            status = self._process.wait(within_s)
-        except subprocess.TimeoutExpired:
-            return None
-        self._kill_group()
+        deadline = time.monotonic() + within_s
+        while not self._has_ended():
+            if time.monotonic() > deadline:
+                return None
+            time.sleep(_POLL_S)
+        with self._ending:
+            self._kill_group()
+            status = self._process.wait()
+        if self.cut_short and self._is_killed:
+            status = -signal.SIGKILL
         self._fence.close(has_succeeded=status == 0)
         self._output.make_room_for_the_end()
         self._reader.join(_LAST_OUTPUT_S)  # A daemon may keep the pipe open.
         return status
+
+    def _has_ended(self) -> bool:
+        """The script is not reaped yet, so no other group can take its id."""
+        with self._ending:
+            end = os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+            if end is None or end.si_status != 0 or self._is_killed:
+                return end is not None
+            self._commands = self._commands or UnfinishedCommands(self._process.pid, self._files, self._pipe)
+            self.cut_short = self._commands.names()
+            return not self.cut_short or time.monotonic() > self._commands.deadline
 
     def note(self, status: int) -> exit_note.ExitNote:
         """A script that has succeeded has handled whatever error the note is about."""
@@ -133,8 +158,11 @@ class Driver:
         return b""
 
     def kill(self) -> None:
-        if self._process.returncode is None:
-            self._kill_group()
+        with self._ending:
+            if self._process.returncode is None:
+                self._has_ended()  # It notes the commands that this is about to cut short.
+                self._is_killed = True
+                self._kill_group()
 
     def _kill_group(self) -> None:
         with contextlib.suppress(ProcessLookupError):

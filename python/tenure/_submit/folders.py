@@ -7,8 +7,9 @@ import os
 import tarfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
-from tenure._code import cache, local, parcels
+from tenure._code import cache, left_out, local, parcels
 from tenure._code.secret import Secrets
 from tenure._resume.contents import Contents, submissions_of
 from tenure._resume.run import CLAIM_NAME, SUBMISSION_NAME, Run, claim_path
@@ -18,6 +19,15 @@ from tenure._submit.outer_links import OuterLink
 _LIMIT_BYTES = 100 << 20
 _LINKS = "TENURE.outer-links"
 """A header of the archive. It has an `OuterLink` for each link that leads out of the folder."""
+_LEFT_OUT = "TENURE.left-out"
+"""Another header, with a `left_out.Tree` for the folder and for each of the next few above it."""
+_LEVELS_ABOVE = 3
+
+
+class Unpacked(NamedTuple):
+    copied_links: dict[str, str]
+    """The links that have become copies, each with the reason and the remedy."""
+    left_out: list[left_out.Tree]
 
 
 def pack(script: str, run: str | None) -> bytes:
@@ -25,7 +35,7 @@ def pack(script: str, run: str | None) -> bytes:
     folder, name = os.path.split(os.path.realpath(script))
     if not os.path.isfile(script):
         raise ValueError(f"there is no script {script}")
-    found = (secrets := Secrets()).leave_out(local.files_of("", [folder]))
+    found = (secrets := Secrets()).leave_out(unignored := local.files_of("", [folder]))
     of_run = _names_of_runs(folder, found)
     if run is not None and run.startswith("/"):
         of_run.add(os.path.relpath(os.path.realpath(run), folder))
@@ -38,6 +48,10 @@ def pack(script: str, run: str | None) -> bytes:
             f"{max(files.values(), key=os.path.getsize)}; leave data out with .gitignore"
         )
     data, headers = io.BytesIO(), {_LINKS: json.dumps(_outer_links(folder, files, of_run))}
+    accounted = {*unignored, *files, *inner, *of_run}
+    headers[_LEFT_OUT] = json.dumps(
+        [left_out.within(folder, accounted), *left_out.beside(folder, _LEVELS_ABOVE)]
+    )
     with tarfile.open(
         fileobj=data, mode="w:gz", compresslevel=1, dereference=True, pax_headers=headers
     ) as archive:
@@ -110,13 +124,13 @@ def _outer_links(folder: str, files: dict[str, str], of_run: set[str]) -> dict[s
     }
 
 
-def unpack(packed: bytes, path: Path) -> dict[str, str]:
-    """Returns the links that have become copies, each with the reason and the remedy."""
+def unpack(packed: bytes, path: Path) -> Unpacked:
     # tarfile alone stops before the checksum at the end, so it would unpack a damaged script.
     with tarfile.open(fileobj=io.BytesIO(gzip.decompress(packed))) as archive:
         archive.extraction_filter = _as_this_user
         archive.extractall(path)
         links = json.loads(archive.pax_headers.get(_LINKS, "{}"))
+        trees = json.loads(archive.pax_headers.get(_LEFT_OUT, "[]"))
     restored, copied = set[str](), {}
     for name, fields in links.items():
         if not restored.isdisjoint(parcels.with_folders(name)):
@@ -128,7 +142,7 @@ def unpack(packed: bytes, path: Path) -> dict[str, str]:
             restored.add(name)
         else:
             copied[name] = link.why_copied()
-    return copied
+    return Unpacked(copied, trees)
 
 
 def _as_this_user(member: tarfile.TarInfo, folder: str) -> tarfile.TarInfo:

@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tenure._api import job_notes
-from tenure._code import cache, parcels
+from tenure._code import cache, left_out, parcels
 from tenure._native import make_private_folder
 from tenure._resume import mounts
 from tenure._resume.run import LEASE_S, LINGERING_S, Claim, Run
@@ -27,6 +27,7 @@ from tenure._submit.agents import QUICK_S
 from tenure._submit.driver import Driver, Output
 from tenure._submit.outages import TICK_S, despite_outages
 from tenure._submit.submission import KILLED, Job, Outcome, Submission
+from tenure._submit.unfinished_commands import PATIENCE_S
 from tenure._submit.written_files import WrittenFiles
 
 _KILL_GRACE_S = 5.0
@@ -156,7 +157,9 @@ class Launch:
             os.close(make_private_folder(str(self._scratch)))
             top = (scratch := self._scratch.resolve()) / "files"
             folder = top / "parent" / "folder"
-            copied_links = folders.unpack(self._submission.folder(), folder)
+            copied_links, trees = folders.unpack(self._submission.folder(), folder)
+            left_out.write(list_of_left_out := scratch / "left-out", folder, trees)
+            environment = self._environment() | {left_out.VARIABLE: str(list_of_left_out)}
             files = WrittenFiles(top, folder, self._place_of_files())
             job_notes.note_saved(self._scratch, 0)
             while time.monotonic() < not_before and self._stop_at == math.inf:
@@ -167,7 +170,7 @@ class Launch:
             may_be_replaced = self._job.is_shared and self.claim.number <= self._job.restarts
             pause_s = _LONGEST_PAUSE_S if may_be_replaced else None
             self._driver = driver = Driver(
-                self._job.argv, folder, scratch, self._environment(), self._output, pause_s
+                self._job.argv, folder, scratch, environment, self._output, pause_s
             )
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
@@ -194,7 +197,7 @@ class Launch:
             return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
-        outcome = _failure(status) or _misplaced(files, copied_links)
+        outcome = _failure(status) or _cut_short(driver.cut_short) or _misplaced(files, copied_links)
         outcome = outcome or (Outcome(1, "exited with 0") if failures else self._success(notes_of_runs))
         return outcome._replace(
             reason=outcome.reason + _unsaved(files, failures)
@@ -322,6 +325,16 @@ def _failure(status: int) -> Outcome | None:
     if status < 0:
         return Outcome(128 - status, f"lost its driver to signal {-status} ({signal.strsignal(-status)})")
     return Outcome(status, f"failed with status {status}") if status else None
+
+
+def _cut_short(commands: list[str]) -> Outcome | None:
+    for command in commands:
+        return Outcome(
+            1,
+            f"exited with 0, but its command {command!r} was killed {PATIENCE_S:.0f} s later, so its output "
+            "may be cut short; have the script wait for that command, or stop it",
+        )
+    return None
 
 
 def _unsaved(files: WrittenFiles, failures: int) -> str:

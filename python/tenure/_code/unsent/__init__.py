@@ -7,6 +7,8 @@ One inside a package has a placeholder. For those elsewhere the worker asks the 
 - it reads a file in the node's own checkout, and the driver's at that path differs;
 - it uses a relative path, and its caller has moved to a folder that the node lacks;
 - it reads or lists data in a package, and the driver has changed that since the package was sent.
+
+`submitted` has two more rules, for the jobs of `tenure submit`.
 """
 
 import contextlib
@@ -21,11 +23,19 @@ from typing import Any
 
 from tenure._code import commands, folders, pins
 from tenure._code.stand_ins import StandIn
-from tenure._code.unsent import callers, libraries, missing, native_reads, old_checkouts, placeholders, places
+from tenure._code.unsent import (
+    callers,
+    libraries,
+    missing,
+    native_reads,
+    old_checkouts,
+    placeholders,
+    places,
+    submitted,
+)
 from tenure._code.unsent.places import UnsentDataError
 from tenure._native import Client, Signs
 
-_LISTINGS = {"glob.glob/2", "os.listdir", "os.scandir", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _REMOVALS = {"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"}
 _USES_OF_A_PATH = {"open", "os.chdir", "os.listdir", "os.mkdir", "os.scandir", "sqlite3.connect"}
 _NOWHERE = "/proc/self/task"
@@ -179,14 +189,16 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
         path = path.removeprefix("file:").partition("?")[0] if path.startswith("file:") else path
         missing.check_version(path, os.O_RDWR, sys._getframe())
         if path != ":memory:":
-            missing.note_if_missed(path, _past_wrappers(sys._getframe().f_back))
+            missing.note_if_missed(path, callers.past_wrappers(sys._getframe().f_back))
         old_checkouts.check_reading(path)
         native_reads.opened_by_python.add(os.path.basename(path))
     elif event in commands.EVENTS:
         placeholders.check_command(words := commands.words_of(event, args))
         native_reads.note_named(words)
-    elif event in _LISTINGS and callers.is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
-        missing.check_listing(*missing.pattern_of(event, args))
+    elif event in callers.LISTINGS and callers.is_called_by_the_job(
+        callers.past_wrappers(sys._getframe().f_back)
+    ):
+        missing.check_listing(*callers.pattern_of(event, args))
     elif missing.missed and event in _REMOVALS and (path := places.text_of(args[0])):
         with contextlib.suppress(OSError):
             missing.missed.pop(os.path.abspath(path), None)  # It was a scratch file.
@@ -204,7 +216,7 @@ def _on_open(path: str, flags: int, hook: FrameType, *, is_of_os_open: bool) -> 
         if places.checkouts and not flags & os.O_APPEND:  # A log is each machine's own.
             old_checkouts.check_reading(path)
         if not is_of_os_open:
-            missing.note_if_missed(path, _past_wrappers(hook.f_back))
+            missing.note_if_missed(path, callers.past_wrappers(hook.f_back))
 
 
 def _is_relative(event: str, args: tuple[Any, ...]) -> bool:
@@ -228,15 +240,9 @@ def _refuse_if_left_behind(what: str) -> None:
         )
 
 
-def _past_wrappers(frame: FrameType | None) -> FrameType | None:
-    """`os.scandir` and `sqlite3.connect` may be wrapped."""
-    while frame is not None and frame.f_code.co_qualname in ("_Scan.__call__", "_Connect.__call__"):
-        frame = frame.f_back
-    return frame
-
-
 def begin_task() -> None:
     missing.missed.clear()
+    submitted.written.clear()
     old_checkouts.begin_task()
     native_reads.begin_task()
 

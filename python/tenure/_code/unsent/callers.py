@@ -1,9 +1,13 @@
-"""Whose code has asked for a file. Libraries and the runtime look for many that they do not need."""
+"""Whose code has asked for which files. Libraries and the runtime look for many that they do not need."""
 
+import os
 from types import FrameType
+from typing import Any
 
 from tenure._code import local
+from tenure._code.unsent import places
 
+LISTINGS = {"glob.glob/2", "os.listdir", "os.scandir", "os.walk", "pathlib.Path.glob", "pathlib.Path.rglob"}
 _LISTERS = ("genericpath", "glob", "os", "pathlib")
 """The modules that list folders for their callers."""
 _LOOKUPS = {
@@ -20,6 +24,26 @@ _LOOKUPS = {
 }
 _LOOK_FOR_CODE = ("tenure", "importlib", "_frozen_importlib", "zipimport")
 _READS = {"open", "read_bytes", "read_text"}
+
+
+def pattern_of(event: str, args: tuple[Any, ...]) -> tuple[str | None, str]:
+    """A folder, and a pattern within it."""
+    if event == "glob.glob/2":
+        pattern = os.fsdecode(args[0]) if args[1] else os.fsdecode(args[0]).replace("**", "*")
+        parts = pattern.split("/")
+        first = next((index for index, it in enumerate(parts) if set(it) & set("*?[")), len(parts) - 1)
+        folder = os.path.join(places.text_of(args[2]) or ".", "".join(f"{it}/" for it in parts[:first]))
+        return None if args[3] is not None else folder, "/".join(parts[first:])
+    if event.startswith("pathlib"):
+        return places.text_of(args[0]), f"**/{args[1]}" if event.endswith("rglob") else str(args[1])
+    return "." if args[0] is None else places.text_of(args[0]), "*"
+
+
+def past_wrappers(frame: FrameType | None) -> FrameType | None:
+    """`os.scandir` and `sqlite3.connect` may be wrapped."""
+    while frame is not None and frame.f_code.co_qualname in ("_Scan.__call__", "_Connect.__call__"):
+        frame = frame.f_back
+    return frame
 
 
 def is_called_by_the_job(frame: FrameType | None) -> bool:

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from tenure._code.stand_ins import StandIn
-from tenure._code.unsent import missing, places
+from tenure._code.unsent import callers, missing, places
 from tenure._native import NativeFiles, Signs
 
 _READERS = {
@@ -57,7 +57,7 @@ def _split(path: str) -> tuple[str, str]:
     """A folder, and the pattern within it."""
     if os.path.isdir(path) or not set(path) & set("*?["):
         return path, "*"
-    folder, pattern = missing.pattern_of("glob.glob/2", (path, True, None, None))
+    folder, pattern = callers.pattern_of("glob.glob/2", (path, True, None, None))
     return str(folder), pattern
 
 

@@ -6,7 +6,6 @@ import pkgutil
 import sys
 from collections.abc import Iterator
 from types import FrameType
-from typing import Any
 
 from tenure._code import pins, questions
 from tenure._code.unsent import callers, old_checkouts, places
@@ -64,19 +63,6 @@ def _has_changed(drivers: str) -> str:
         f"the driver has changed {drivers} since its package was sent to {os.uname().nodename}. Give the "
         "data to the task as an argument, or call tenure.shutdown() and tenure.init() to send it again."
     )
-
-
-def pattern_of(event: str, args: tuple[Any, ...]) -> tuple[str | None, str]:
-    """A folder, and a pattern within it."""
-    if event == "glob.glob/2":
-        pattern = os.fsdecode(args[0]) if args[1] else os.fsdecode(args[0]).replace("**", "*")
-        parts = pattern.split("/")
-        first = next((index for index, it in enumerate(parts) if set(it) & set("*?[")), len(parts) - 1)
-        folder = os.path.join(places.text_of(args[2]) or ".", "".join(f"{it}/" for it in parts[:first]))
-        return None if args[3] is not None else folder, "/".join(parts[first:])
-    if event.startswith("pathlib"):
-        return places.text_of(args[0]), f"**/{args[1]}" if event.endswith("rglob") else str(args[1])
-    return "." if args[0] is None else places.text_of(args[0]), "*"
 
 
 def check_listing(folder: str | None, pattern: str) -> None:
