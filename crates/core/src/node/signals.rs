@@ -48,7 +48,7 @@ impl Node {
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
-                Signal::Twinned(task, twins) => self.on_twinned(task, twins),
+                Signal::Twinned(task, twin) => self.on_twinned(task, twin),
                 Signal::CancelBranches(task, how) => {
                     services.placement.order_children(task, ChildOrder::Cancel(how), &mut services.cx)
                 }

@@ -23,9 +23,10 @@ impl Oracle {
 
     /// The pairs of nodes, in both orders, on which the task has given different values.
     fn disagreements(&self, call: &Call) -> impl Iterator<Item = (NodeId, NodeId)> {
-        let makers = &self.results[&call.first_value()].makers;
-        makers.iter().flat_map(move |&(one, digest)| {
-            makers.iter().filter(move |other| other.1 != digest).map(move |&(other, _)| (one, other))
+        let entries = self.with_originals(call.first_value()).filter_map(|it| self.results.get(&it));
+        let makers = entries.flat_map(|entry| &entry.makers);
+        makers.clone().flat_map(move |&(one, digest)| {
+            makers.clone().filter(move |other| other.1 != digest).map(move |&(other, _)| (one, other))
         })
     }
 

@@ -70,6 +70,7 @@ impl Oracle {
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
         let roots =
             roots.chain(self.items_open_since(self.audited_at)).chain(self.awaited_originals(machines));
+        let roots = roots.chain(self.lent_by(pending, machines));
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);

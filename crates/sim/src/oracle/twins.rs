@@ -56,7 +56,7 @@ impl Oracle {
     }
 
     /// The result, its original, that one's original, and so on.
-    pub(super) fn with_originals(&self, result: ResultId) -> impl Iterator<Item = ResultId> {
+    pub(super) fn with_originals(&self, result: ResultId) -> impl Iterator<Item = ResultId> + Clone {
         std::iter::successors(Some(result), |it| Some(self.twins.all.get(it)?.original))
     }
 
@@ -104,6 +104,18 @@ impl Oracle {
     pub(super) fn awaited_originals(&self, machines: &Machines) -> impl Iterator<Item = ResultId> {
         let pending = self.twins.all.iter().filter(|(_, it)| machines.is_pending(it.task));
         pending.flat_map(|(&twin, it)| it.held.iter().copied().chain([twin]))
+    }
+
+    /// The handles inside the outputs that are being secured. The twins take their place only once those are ready.
+    pub(super) fn lent_by(&self, pending: &[Rc<Call>], machines: &Machines) -> Vec<ResultId> {
+        let is_securing = |call: &&Rc<Call>| {
+            machines.get(call.id.owner.node).is_some_and(|it| it.core.is_securing(call.id))
+        };
+        let outputs = pending.iter().filter(is_securing).flat_map(|call| call.outputs());
+        outputs
+            .flat_map(|output| self.values_of(output))
+            .flat_map(|value| value.inner.iter().copied())
+            .collect()
     }
 
     pub(super) fn check_outlives_lender(&self, result: ResultId, failure: &Failure) -> Checked {

@@ -22,7 +22,8 @@ use crate::{AttemptId, Cause, OwnerId, ResultId, StreamItem, TaskSeq, Time};
 pub(super) struct Unready {
     digest: ItemDigest,
     has_recipe: bool,
-    is_listed: bool,
+    /// How many answers to those listings are awaited.
+    listings: u32,
     fetch: Fetch,
     shortage_since: Option<Time>,
     /// It is set until twins have taken the place of the handles that the item hands over.
@@ -55,7 +56,7 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
     let mut unready = Unready {
         digest: ItemDigest::of(output),
         has_recipe,
-        is_listed: true,
+        listings: 0,
         fetch: Fetch::Done,
         shortage_since: None,
         lent: None,
@@ -68,8 +69,8 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
         unready.lent = Some(Box::new(Lent { lender, container, is_under_way: false }));
     } else if !output.inner.is_empty() {
         let borrowed = state.results.contain(result, &output.inner, services);
-        unready.is_listed =
-            !services.borrows.wait(Gate::Item { task, attempt, index }, &borrowed, &mut services.cx);
+        unready.listings =
+            services.borrows.wait(Gate::Item { task, attempt, index }, &borrowed, &mut services.cx).into();
     }
     if !has_recipe && item.copy().is_some() && is_wanted {
         unready.fetch = fetch(state, task.seq, (attempt, index), services);
@@ -91,7 +92,7 @@ fn fetch(
 fn make_ready(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
     while let OwnerState { streams, waiters, .. } = state
         && let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task))
-        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done, lent: None, .. }) =
+        && let Some(&Unready { digest, has_recipe, listings: 0, fetch: Fetch::Done, lent: None, .. }) =
             feed.unready.front()
     {
         feed.unready.pop_front();
@@ -133,7 +134,7 @@ pub(in crate::owner) fn await_listing(
 ) {
     let gate = Gate::Item { task: state.results.owner.task(task), attempt, index };
     if let Some(unready) = unready(state, task, (attempt, index)) {
-        unready.is_listed = !services.borrows.wait(gate, borrowed, &mut services.cx);
+        unready.listings += u32::from(services.borrows.wait(gate, borrowed, &mut services.cx));
     }
 }
 
@@ -187,7 +188,7 @@ pub(in crate::owner) fn on_listed(
         attempts::stop(state, task, services);
         return failing::on_too_late(state, task, handle, services);
     }
-    unready.is_listed = true;
+    unready.listings -= 1;
     make_ready(state, task, services);
     attempts::grant_credit(state, task, services);
 }
