@@ -223,6 +223,43 @@ def test_a_result_on_another_machine_is_not_made_again(cluster, trace):
     assert trace.count("make") == 1
 
 
+def test_a_result_whose_history_has_a_dropped_item_of_a_generator_outlives_its_machine(cluster, trace):
+    """No other owner could make that item again, so the caller keeps the value."""
+    anywhere = step.options(**ON_MODEL)
+
+    @tenure.remote(**ON_MODEL)
+    def items():
+        yield noise(0)
+
+    @tenure.remote(**ON_MODEL)
+    def plan():
+        [state] = items.remote()
+        for _ in range(100):
+            state = anywhere.remote(trace, state)
+        finish(state)
+        return state
+
+    node = cluster.start_model(**SPOT)
+    handle = get(plan.remote())
+    node.kill()
+    assert digest(get(handle)) == digest(noise(0) + 100)
+    assert trace.count("step") == 100
+
+
+def test_a_generator_hands_over_each_step_of_a_chain_and_none_runs_twice(local, trace):
+    @handing_over
+    def states():
+        state = tenure.put(noise(0, 4 * KIB))
+        for _ in range(200):
+            state = step.remote(trace, state)
+            finish(state)
+            yield state
+
+    for count, item in enumerate(states.remote(), 1):
+        assert digest(get(get(item))) == digest(noise(0, 4 * KIB) + count)
+    assert trace.count("step") == 200
+
+
 def test_originals_and_twins_are_reclaimed(cluster, trace):
     cluster.start(2, **SPOT)
     plan = tenure.remote(lambda seed: [tenure.put(noise(seed)), step.remote(trace, make.remote(trace, seed))])
@@ -256,10 +293,8 @@ def test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death(loca
 
 OPEN_CASES = {
     "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "twins-51",
-    "test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death": "twins-52",
 }
 
 EXPECTED_ERRORS = {
     "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "has died or left",
-    "test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death": "the child waits",
 }

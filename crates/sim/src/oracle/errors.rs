@@ -501,6 +501,7 @@ impl Oracle {
             self.raises(call) > 0
                 && (!call.task.retry_exceptions || call.attempts.borrow().has_failed_after_passing_failure())
                 || self.is_spent(call)
+                || self.has_lost_its_lenders(call)
                 || self.has_differed(call)
                 || is_poison(call.fate.get())
                 || keeps_changing_files(call)

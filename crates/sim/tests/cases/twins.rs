@@ -90,3 +90,20 @@ fn a_spot_node_hands_over_by_default_and_drains_with_its_values() {
     let drain = Fault::Drain { slot: 1, restart_after: std::time::Duration::from_secs(60) };
     script.at(2.0, drain).check(|report| saw(report, "error", 0..=0));
 }
+
+#[test]
+fn a_graft_of_many_pages_loses_nothing_wherever_its_lender_is_lost() {
+    for millis in (0..400).step_by(20).chain([3000]) {
+        let mut script = calling(graph(), 3).at(millis as f32 / 1000.0, Fault::CrashWorker(1));
+        script.0.pace.steps_per_poll = 1;
+        script.check(|report| saw(report, "error", 0..=0));
+    }
+}
+
+#[test]
+fn an_output_is_not_ready_if_its_caller_has_no_room_for_a_value_inside_it() {
+    let steps = [submit(maker([put(4 << 20, &[])], &[0]), &[], &[]), get(0)];
+    let mut script = Script::new(1, steps);
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (1 << 20, 1 << 20);
+    script.check(|report| saw(report, "error: store full", 1..=1));
+}

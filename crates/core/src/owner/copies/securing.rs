@@ -18,7 +18,9 @@ use crate::owner::twins::grafting::{self, Container};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Taker, Unavailable};
-use crate::{AttemptId, Cause, CopyId, Extent, Message, NodeId, Output, OwnerId, ResultId, Seq, TaskSeq};
+use crate::{
+    AttemptId, Cause, CopyId, Extent, Message, NodeId, Output, OwnerId, ResultId, Seq, StoreFull, TaskSeq,
+};
 
 /// Why an attempt's outputs could not be secured.
 pub(in crate::owner) enum Insecure {
@@ -26,6 +28,8 @@ pub(in crate::owner) enum Insecure {
     Freed(ResultId),
     /// The worker that was handing over the handles inside them has gone from this node.
     LenderLost(NodeId),
+    /// A value that it was handing over has found no room, and has used up its own tries.
+    NoRoomForTwin(StoreFull),
 }
 
 /// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
@@ -167,14 +171,12 @@ pub(in crate::owner) fn on_secured(
             failing::fail(state, seq, failure, services)
         }
         Insecure::Unavailable(Unavailable::NoSource) => {}
-        Insecure::Unavailable(Unavailable::NoRoom(full)) => {
-            // A task that has raised has had its last try, and its error does not depend on the room.
+        // A task that has raised has had its last try, and its error does not depend on the room.
+        Insecure::Unavailable(Unavailable::NoRoom(ref full))
             if raised.is_none()
                 && may_run_again
-                && failing::on_no_room_to_keep(state, seq, &full, services.cx.now)
-            {
-                return;
-            }
+                && failing::on_no_room_to_keep(state, seq, full, services.cx.now) => {}
+        Insecure::Unavailable(Unavailable::NoRoom(full)) | Insecure::NoRoomForTwin(full) => {
             let me = services.cx.me.node;
             let failure = raised.unwrap_or_else(|| failing::failure(state, seq, me, Cause::StoreFull(full)));
             failing::fail(state, seq, failure, services);

@@ -16,7 +16,7 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Unavailable};
 use crate::timing::DISK_REST;
-use crate::{AttemptId, Cause, OwnerId, ResultId, StreamItem, TaskSeq, Time};
+use crate::{AttemptId, Cause, OwnerId, ResultId, StoreFull, StreamItem, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Unready {
@@ -158,12 +158,18 @@ pub(in crate::owner) fn on_grafted(
             attempts::stop(state, task, services);
             failing::on_lender_lost(state, task, node, services);
         }
+        Err(Insecure::NoRoomForTwin(full)) => fail_for_room(state, task, full, services),
         Err(Insecure::Unavailable(_)) => {
             unready.lent.iter_mut().for_each(|lent| lent.is_under_way = false);
             state.results.drop_inner(task.item(index), services);
             grafting::on_undone(state, task);
         }
     }
+}
+
+fn fail_for_room(state: &mut OwnerState, task: TaskSeq, full: StoreFull, services: &mut Services) {
+    let failure = failing::failure(state, task, services.cx.me.node, Cause::StoreFull(full));
+    failing::fail(state, task, failure, services);
 }
 
 fn unready(
@@ -211,10 +217,7 @@ pub(in crate::owner) fn on_fetched(
         {
             Fetch::CrowdedOut(now + DISK_REST)
         }
-        Err(Unavailable::NoRoom(full)) => {
-            let failure = failing::failure(state, task, services.cx.me.node, Cause::StoreFull(full));
-            return failing::fail(state, task, failure, services);
-        }
+        Err(Unavailable::NoRoom(full)) => return fail_for_room(state, task, full, services),
     };
     make_ready(state, task, services);
     attempts::grant_credit(state, task, services);
