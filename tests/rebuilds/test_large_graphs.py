@@ -349,20 +349,13 @@ def test_control_7_the_ends_of_long_chains_stay_on_other_nodes(cluster, tmp_path
 
 
 OPEN_CASES = {
-    "test_brink_1_a_handed_over_result_is_rebuilt_on_a_node_like_the_one_that_made_it": "brink-1",
-    "test_brink_1_a_handed_over_result_is_rebuilt_in_about_the_room_of_its_first_run": "brink-1",
-    "test_brink_2_a_task_on_a_spot_node_returns_a_handle_with_a_million_pending_ancestors": "brink-2",
-    "test_brink_3_chains_of_returned_handles_can_be_followed_on_spot_nodes": "brink-3",
     "test_brink_4_a_running_total_keeps_up_with_its_parts_on_four_nodes": "brink-4",
     "test_brink_4_a_running_total_does_not_fill_the_stores_and_disks_of_four_nodes": "brink-4",
     "test_brink_5_one_lost_node_does_not_run_each_mapper_once_for_every_lost_reducer": "brink-5",
     "test_brink_6_a_batch_of_values_that_are_far_smaller_than_the_stores_can_be_read": "brink-6",
-    "test_brink_7_the_ends_of_long_chains_stay_on_the_spot_nodes_that_made_them": "brink-7",
 }
 
 EXPECTED_ERRORS = {
-    "test_brink_1_a_handed_over_result_is_rebuilt_on_a_node_like_the_one_that_made_it": "GetTimeoutError",
-    "test_brink_3_chains_of_returned_handles_can_be_followed_on_spot_nodes": "GetTimeoutError",
     "test_brink_4_a_running_total_does_not_fill_the_stores_and_disks_of_four_nodes": "ObjectStoreFullError",
     "test_brink_6_a_batch_of_values_that_are_far_smaller_than_the_stores_can_be_read": "ObjectStoreFullError",
 }

@@ -410,19 +410,3 @@ def test_with_no_head_a_generator_runs_again_if_its_node_is_lost_as_it_hands_ove
 def test_control_with_no_head_a_generator_runs_again_if_its_node_is_lost_earlier(cluster, trace):
     lose_the_node_of_a_generator(cluster, trace, is_handing_over=False)
 
-
-OPEN_CASES = {
-    "test_a_handed_over_result_of_an_unverified_input_outlives_its_node": "seams-3",
-    "test_a_handed_over_chain_is_rebuilt_on_its_own_kind_of_node": "seams-4",
-    "test_a_twins_child_does_not_run_beside_the_child_of_an_original_that_has_returned": "seams-5",
-    "test_a_twin_does_not_run_beside_its_original_once_the_lender_is_back": "seams-6",
-    "test_a_task_that_a_generator_has_handed_over_outlives_the_generators_time_limit": "seams-7?",
-    "test_a_handed_over_chain_is_not_repeated_from_its_start": "seams-8",
-    "test_with_no_head_a_generator_runs_again_if_its_node_is_lost_as_it_hands_over": "seams-10",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_handed_over_result_of_an_unverified_input_outlives_its_node": "NondeterministicTaskError",
-    "test_a_handed_over_chain_is_rebuilt_on_its_own_kind_of_node": "NondeterministicTaskError",
-    "test_a_task_that_a_generator_has_handed_over_outlives_the_generators_time_limit": "TaskCancelledError",
-}
