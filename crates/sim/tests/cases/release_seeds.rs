@@ -93,9 +93,7 @@ fn the_children_of_an_attempt_that_lost_to_its_backup_do_not_run_beside_the_winn
     passes(&Plan::with_generators(82000412));
 }
 
-/// Open: core-83.
 #[test]
-#[should_panic(expected = "OneAttemptAtATime")]
 fn a_twin_does_not_start_while_its_original_runs() {
     passes(&Plan::with_twins(82000647));
 }
