@@ -42,7 +42,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
 | [borrowed-inputs](borrowed-inputs.md) | Keep a task's outputs until they have cost as much as its borrowed input, and then the input. |
 | [inherited-tables](inherited-tables.md) | A node goes on serving the results of a worker that it killed to stop one task. |
-| [handing-over](handing-over.md), [spot-nodes](spot-nodes.md) | Handles that outlive their maker, and machines that may be taken away. |
+| [handing-over](handing-over.md), [hand-over-at-any-size](hand-over-at-any-size.md), [spot-nodes](spot-nodes.md) | Handles that outlive their maker, and machines that may be taken away. |
 | [stalled-waits](stalled-waits.md), [unanswered-loads](unanswered-loads.md), [no-hedges](no-hedges.md) | What `wait` and `pickle.loads` do beside a silent owner, and why hedges went. |
 | [giving-up](giving-up.md) | With no head a worker's read fails in time too, and what it makes of that waits for the verdict. |
 | [limits-of-the-core](limits-of-the-core.md), [failing-seeds](failing-seeds.md) | The core's proofs, and the simulator's seeds that fail. |

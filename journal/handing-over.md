@@ -47,7 +47,7 @@ and an audit that freed one output's copy while another's was still being listed
 ## What is left
 
 - **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that is lost first. The same goes for the end of a generator. See below.
-- **The caller waits out the originals' leases** (twins-52), even when the lender's node lives and could say when those attempts have ended.
+- **The caller waits out the originals' leases** if the lender's whole node is lost. Otherwise it [asks that node](hand-over-at-any-size.md#a-family-ends-by-an-answer).
 - **A twin and its original are rebuilt apart** (twins-53). Each owner sees only its own attempts.
 
 ### Why twins-51 is still open
