@@ -409,4 +409,3 @@ def test_with_no_head_a_generator_runs_again_if_its_node_is_lost_as_it_hands_ove
 
 def test_control_with_no_head_a_generator_runs_again_if_its_node_is_lost_earlier(cluster, trace):
     lose_the_node_of_a_generator(cluster, trace, is_handing_over=False)
-
