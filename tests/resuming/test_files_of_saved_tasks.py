@@ -1,5 +1,7 @@
 """A saved value stands only while the files of its tasks are still there."""
 
+import textwrap
+
 import pytest
 
 from support.scenes.nights import REFUSED, answer, computed
@@ -321,6 +323,29 @@ tenure.get(tenure.checkpoint("book", book))
 print(len(sql("select * from t")))
 """)
     assert [night.succeed(), answer(night)] in (["1", "1"], ["1", REFUSED])
+
+
+def test_a_connection_that_is_kept_counts_though_a_lower_descriptor_is_free(night):
+    source = """
+        import functools, os, sqlite3
+        @functools.cache
+        def database(path):
+            with open(os.devnull):
+                return sqlite3.connect(path)
+    """
+    night.write(textwrap.dedent(source), "house.py")
+    night.write(f"""{ROWS}
+import house
+@tenure.remote(num_cpus=tenure.cluster_resources()["CPU"])
+def insert(row):
+    if row:
+        with house.database(OUT / "db") as database:
+            database.execute("insert into t values (?)", [row])
+tenure.get([insert.remote("") for _ in range(20)])
+tenure.get([tenure.checkpoint(it, insert.remote, it) for it in "abcdef"])
+print(len(sql("select * from t")))
+""")
+    assert [night.succeed(), night.succeed(FIRST="delete from t")] == ["6", "6"]
 
 
 OPEN_CASES = {
