@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A reader of the check of batches found it. One item changed something inside a variable that is slow to check, and a later one changed it back before the next check. The items between saw the change.
+It was a known issue at 1acf5991. One item changed something inside a variable that is slow to check, and a later one changed it back before the next check. The items between saw the change.
 
 ## Cause
 

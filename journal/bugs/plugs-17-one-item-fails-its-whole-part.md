@@ -10,8 +10,12 @@ A part catches only `Exception` and `CancelledError` for each item.
 
 ## Fix
 
-None has been built yet.
+Every exception is the item's own, apart from `KeyboardInterrupt`, `SystemExit` and the errors that the runtime must see.
 
 ## Tests
 
 `plugs_17_`.
+
+## Cost
+
+None is known.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The fixer of plugs-2 found it. A task appended a line, and then drew from a module's seeded generator. It raised `StateError`, as it must, but the file had the line twice.
+It was found while looking for more of the kind of plugs-2. A task appended a line, and then drew from a module's seeded generator. It raised `StateError`, as it must, but the file had the line twice.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A reader of the pool found it. The script changed a global that the calls use, or the iterator filled a cache, and the later calls raised `StateError`.
+It was a known issue at 1acf5991. The script changed a global that the calls use, or the iterator filled a cache, and the later calls raised `StateError`.
 
 ## Cause
 

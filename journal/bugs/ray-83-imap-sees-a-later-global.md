@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A reader of the pool found it. An iterator yielded functions, and the script meanwhile assigned to a global that only they use. Later calls had the new value.
+It was a known issue at 1acf5991. An iterator yielded functions, and the script meanwhile assigned to a global that only they use. Later calls had the new value.
 
 ## Cause
 

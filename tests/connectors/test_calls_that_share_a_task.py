@@ -696,5 +696,4 @@ def test_control_plugs_19_only_tasks_or_only_graphs(answer, way, has_made_a_task
 
 OPEN_CASES = {
     "test_plugs_15_a_value_goes_through_its_serializer_once[frame-item]": "plugs-15",
-    "test_plugs_17_an_items_base_exception_spares_the_others": "plugs-17",
 }

@@ -1,7 +1,6 @@
 """The value of a part's task: its items' values, among which there may be failures."""
 
 import contextlib
-import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -11,13 +10,11 @@ from tenure._values import task_errors
 from tenure._values.digests import Uncompared
 from tenure.exceptions import GetTimeoutError, ObjectStoreFullError, OwnerLostError, StateError, TaskError
 
-ERRORS_OF_THE_TASK = GetTimeoutError, ObjectStoreFullError, OwnerLostError, StateError
+ERRORS_OF_THE_TASK = (
+    *(GetTimeoutError, ObjectStoreFullError, OwnerLostError, StateError),
+    *(KeyboardInterrupt, SystemExit),
+)
 """The runtime must see these, since it may run the task again or retire the worker."""
-
-
-def errors_of_items() -> tuple[type[BaseException], ...]:
-    """A cancellation of `asyncio` is no `Exception`, but is an item's own error."""
-    return Exception, getattr(sys.modules.get("asyncio.exceptions"), "CancelledError", Exception)
 
 
 class Timing:

@@ -19,7 +19,7 @@ from tenure._batches import copies, sizes, splitting
 from tenure._batches.fixed import FixedArguments
 from tenure._batches.isolation import Isolation
 from tenure._batches.loading import load_items
-from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, errors_of_items, name_item
+from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._functions import loaded
 from tenure._inspection import refusal
@@ -176,7 +176,7 @@ class _Run:
                 return self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
             try:
                 is_stopped = self._run_slice(call, columns, should_stop)
-            except errors_of_items() as error:
+            except BaseException as error:
                 self._note_failure(error)
                 columns, is_stopped = self._columns(), should_stop is not None and should_stop()
             if self._isolation.take_repeat() or self._must_draw_again:
