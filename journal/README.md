@@ -125,6 +125,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [the-files-of-saved-tasks](the-files-of-saved-tasks.md) | A saved value is used only while its tasks' files are still there. |
 | [changes-of-skipped-calls](changes-of-skipped-calls.md) | Replaying a skipped checkpoint's changes, which calling-functions-again has replaced. |
 | [nights-tried](nights-tried.md) | A new tester's killed and resumed nights, against unbroken runs. |
+| [the-copy-of-a-submitted-folder](the-copy-of-a-submitted-folder.md) | A submitted job raises where its folder's copy would lose a file or hide data, and waits for its commands. |
 | [submitting](submitting.md) | Nodes stand by for a submitted script and take turns through its run, so the head keeps nothing. |
 | [jobs-and-history](jobs-and-history.md) | How a job ended, the history, killing a job, and the arguments of single tasks. |
 
