@@ -90,6 +90,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [starvation](starvation.md) | Count no silence while behind with messages, rather than guess at a longer timeout. |
 | [overload](overload.md) | While many members are late but alive, nothing reacts to silence. |
 | [bounded-steps](bounded-steps.md) | Bound the work of each turn, so that a busy node is not declared dead. |
+| [liveness-and-backlogs](liveness-and-backlogs.md) | Pings and extensions of leases overtake a link's backlog, on the same connection. |
 | [links](links.md) | Prove the secret, survive reconnects, and go round a cut. |
 | [dials](dials.md) | Keep lateness from adding load: when to dial, dial again, relay and close. |
 | [unreachable-drivers](unreachable-drivers.md) | Have the cluster call the driver back, rather than make every connection reversible. |
@@ -140,6 +141,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [small-results](small-results.md) | Results of 1 KiB and more stay where they were made. |
 | [spilling](spilling.md) | One address space for memory and disk, so that no read waits for room. |
 | [disk-faults](disk-faults.md) | Check the copy that the reader sees, and give no value up for one failed read. |
+| [who-dies-for-memory](who-dies-for-memory.md) | Idle workers go first, then tasks that can run again, and then the worker that is to blame. |
 | [memory-killer](memory-killer.md) | Charge a task for its subprocesses, and count shared pages once. |
 | [blocked-tasks](blocked-tasks.md) | Bound processes by ranking what blocked tasks wait for, not by killing them. |
 | [owner-memory](owner-memory.md) | 150 bytes for each result, and back-pressure on a driver. |
