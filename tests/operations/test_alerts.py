@@ -115,7 +115,9 @@ def test_a_job_that_gets_no_cpu_is_reported(cluster, script, tmp_path, trace):
     pager = Pager(tmp_path, [head])
     hog = gated.remote(trace, "gate")
     trace.wait_for("gate")
-    source = "import tenure; tenure.init(name='starved'); tenure.get(tenure.remote(lambda: 0).remote())"
+    # At the same priority, a small job's first task would start beside the long one.
+    source = "import tenure; tenure.init(name='starved', priority='low'); "
+    source += "tenure.get(tenure.remote(lambda: 0).remote())"
     starved = script(source, TENURE_ADDRESS=cluster.address)
     pager.wait_for("DemandUnmet")
     assert [it["metric"]["name"] for it in pager.series('ALERTS{alertstate="firing"}')] == ["starved"]

@@ -792,11 +792,9 @@ def test_control_a_drain_takes_a_certificate_that_was_renewed_before_it(firm, tr
 
 OPEN_CASES = {
     "test_a_submitted_script_that_fails_in_its_imports_is_recorded_and_paged": "keeper-6",
-    "test_the_next_pool_is_used_when_the_count_of_a_pool_that_had_machines_fails": "keeper-12",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "keeper-16",
 }
 
 EXPECTED_ERRORS = {
-    "test_the_next_pool_is_used_when_the_count_of_a_pool_that_had_machines_fails": "GetTimeoutError",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "for her task to end",
 }

@@ -666,21 +666,13 @@ def test_control_a_head_shows_its_first_certificate_for_metrics(site_ca, tmp_pat
 OPEN_CASES = {
     "test_the_chart_makes_only_the_pools_that_the_values_name": "stacks-16",
     "test_the_main_pool_may_have_idle_exit_instead_of_replicas": "stacks-16",
-    "test_a_chain_may_still_have_the_expired_copy_of_a_renewed_intermediate": "stacks-5",
-    "test_a_job_outlives_the_old_copy_of_a_renewed_intermediate": "stacks-5",
     "test_any_authority_serves_if_its_certificates_are_as_the_manual_says[limited_to_this_cluster]": "stacks-11",
     "test_any_authority_serves_if_its_certificates_are_as_the_manual_says[p384_with_sha512]": "stacks-11",
     "test_any_authority_serves_if_its_certificates_are_as_the_manual_says[p521]": "stacks-11",
     "test_any_authority_serves_if_its_certificates_are_as_the_manual_says[policy_constraints]": "stacks-11",
-    "test_a_head_takes_its_renewed_certificate_for_etcd": "stacks-13",
-    "test_a_head_takes_its_renewed_certificate_for_metrics": "stacks-13",
 }
 
 EXPECTED_ERRORS = {
     "test_the_main_pool_may_have_idle_exit_instead_of_replicas": "either replicas or idleExit",
-    "test_a_chain_may_still_have_the_expired_copy_of_a_renewed_intermediate": "certificate has expired",
-    "test_a_job_outlives_the_old_copy_of_a_renewed_intermediate": "certificate has expired",
     "test_any_authority_serves_if_its_certificates_are_as_the_manual_says": "cannot use TENURE_IDENTITY",
-    "test_a_head_takes_its_renewed_certificate_for_etcd": "for the head to reach etcd",
-    "test_a_head_takes_its_renewed_certificate_for_metrics": "for the file's certificate",
 }

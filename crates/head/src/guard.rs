@@ -192,3 +192,6 @@ impl Guard {
 fn named_account(description: &JobDescription) -> Option<&str> {
     (description.account != description.user).then_some(&description.account)
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,8 @@
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, io};
+use std::time::Duration;
+use std::{fmt, io, thread};
 
 use hyper::StatusCode;
 use rustls::ServerConfig;
@@ -13,6 +14,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tenure_link::Secret;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::http::{self, Place, Response, Turns, Visit};
@@ -21,6 +23,7 @@ use crate::{Cluster, Ledger};
 
 /// The head's descriptors are for its members, so this port takes few.
 const CALLERS_AT_ONCE: usize = 32;
+const READ_IDENTITY_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct MonitoringOptions {
@@ -60,7 +63,8 @@ pub struct Monitoring {
     listener: TcpListener,
     address: SocketAddr,
     token: Secret,
-    tls: Option<TlsAcceptor>,
+    /// With the file that it was read from.
+    tls: Option<(PathBuf, TlsAcceptor)>,
 }
 
 struct Pages {
@@ -74,7 +78,8 @@ struct Pages {
 impl Monitoring {
     pub fn open(options: &MonitoringOptions, secret: Option<&Secret>) -> Result<Self, MonitoringError> {
         let token = read_token(&options.token, secret)?;
-        let tls = options.identity.as_deref().map(read_identity).transpose()?;
+        let tls =
+            options.identity.clone().map(|path| read_identity(&path).map(|it| (path, it))).transpose()?;
         let listen = || {
             let listener = TcpListener::bind(options.address)?;
             listener.set_nonblocking(true)?;
@@ -96,7 +101,10 @@ impl Monitoring {
     ) -> io::Result<()> {
         let Self { listener, token, tls, .. } = self;
         let pages = Arc::new(Pages { token, cluster, ledger, vitals: Box::new(vitals), turns: Turns::new() });
-        let serve = move |socket, place| pages.clone().serve(socket, place, tls.clone());
+        let tls = tls.map(|(path, first)| follow_identity(path, first)).transpose()?;
+        let serve = move |socket, place| {
+            pages.clone().serve(socket, place, tls.as_ref().map(|it| it.borrow().clone()))
+        };
         tokio::spawn(http::accept(tokio::net::TcpListener::from_std(listener)?, CALLERS_AT_ONCE, serve));
         Ok(())
     }
@@ -156,6 +164,18 @@ fn read_token(path: &Path, secret: Option<&Secret>) -> Result<Secret, Monitoring
         }
         Ok(token) => Ok(token),
     }
+}
+
+/// It has a thread of its own, since a shared folder may hang. A bad file leaves the last good one in use.
+fn follow_identity(path: PathBuf, first: TlsAcceptor) -> io::Result<watch::Receiver<TlsAcceptor>> {
+    let (sender, latest) = watch::channel(first);
+    thread::Builder::new().name("tenure-metrics-key".into()).spawn(move || {
+        while !sender.is_closed() {
+            thread::sleep(READ_IDENTITY_EVERY);
+            drop(read_identity(&path).map(|renewed| sender.send_replace(renewed)));
+        }
+    })?;
+    Ok(latest)
 }
 
 fn read_identity(path: &Path) -> Result<TlsAcceptor, MonitoringError> {

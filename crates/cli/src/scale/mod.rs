@@ -83,7 +83,8 @@ impl Scaler {
             let is_resting = memory.back_off.is_some_and(|(pause, since)| since.elapsed() < pause);
             supplies.push(Supply {
                 pool,
-                machines: memory.machines,
+                // Those of an old count may have left, and must not pass for machines that are on their way.
+                machines: if counted.is_ok() { memory.machines } else { 0 },
                 may_start: counted.is_ok() && !is_resting,
             });
         }

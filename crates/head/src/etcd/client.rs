@@ -95,14 +95,24 @@ pub(super) struct Client {
     agent: Agent,
     endpoints: Endpoints,
     current: usize,
+    options: Arc<EtcdOptions>,
+    /// What its authority's and its identity's files had when `agent` was made.
+    files: [Option<Vec<u8>>; 2],
 }
 
 impl Client {
     pub(super) fn new(options: &EtcdOptions) -> Result<Self, EtcdError> {
+        let files = read_files(options);
         let config =
             Agent::config_builder().proxy(None).http_status_as_error(false).tls_config(tls(options)?);
         let agent = Agent::with_parts(config.build(), DefaultConnector::default(), Names::default());
-        Ok(Self { agent, endpoints: options.endpoints.clone(), current: 0 })
+        Ok(Self {
+            agent,
+            endpoints: options.endpoints.clone(),
+            current: 0,
+            options: options.clone().into(),
+            files,
+        })
     }
 
     pub(super) fn members(&self) -> usize {
@@ -117,7 +127,18 @@ impl Client {
         patience: Duration,
     ) -> Result<Option<Outcome>, EtcdError> {
         let answer = self.post(request(conditions, operations), patience);
-        answer.inspect_err(|_| self.current = (self.current + 1) % self.endpoints.0.len())
+        answer.inspect_err(|_| self.prepare_next_try())
+    }
+
+    /// A certificate may have been renewed. Files that cannot be used leave the last good ones in use.
+    fn prepare_next_try(&mut self) {
+        let current = (self.current + 1) % self.endpoints.0.len();
+        if read_files(&self.options) != self.files
+            && let Ok(renewed) = Self::new(&self.options)
+        {
+            *self = renewed;
+        }
+        self.current = current;
     }
 
     /// Gives the transaction to every member at once, and says whether its conditions hold for most.
@@ -223,6 +244,10 @@ fn bytes<'de, D: Deserializer<'de>>(field: D) -> Result<Vec<u8>, D::Error> {
 
 fn number<'de, D: Deserializer<'de>>(field: D) -> Result<i64, D::Error> {
     String::deserialize(field)?.parse().map_err(D::Error::custom)
+}
+
+fn read_files(options: &EtcdOptions) -> [Option<Vec<u8>>; 2] {
+    [&options.authority, &options.identity].map(|path| fs::read(path.as_ref()?).ok())
 }
 
 fn tls(EtcdOptions { endpoints, authority, identity, .. }: &EtcdOptions) -> Result<TlsConfig, EtcdError> {

@@ -23,7 +23,7 @@ pub(crate) use driving::Contender;
 pub(crate) use probing::probe;
 pub(crate) use support::Support;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct EtcdOptions {
     pub endpoints: Endpoints,
     pub prefix: String,

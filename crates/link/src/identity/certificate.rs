@@ -25,7 +25,8 @@ pub struct Identity {
     pub principal: Principal,
     /// In lower-case hex, with no leading zeros.
     pub serial: String,
-    /// When the first certificate of the chain to expire does so, in seconds since 1970.
+    /// When its chain stops leading to an authority, in seconds since 1970. With no authorities to hand, it is when the
+    /// chain's first certificate to expire does so.
     pub expires: u64,
     /// The node that vouches for it, if an authority does not.
     voucher: Option<Box<Identity>>,
@@ -44,15 +45,25 @@ impl Identity {
         let unnamed = || Unproven(format!("must have one URI of the form {SCHEME}CLUSTER/ROLE/NAME"));
         let (cluster, principal) = uri_of(first).and_then(|it| it.split_once('/')).ok_or_else(unnamed)?;
         let principal = Principal::check_name(cluster).and(principal.parse());
-        let expiries = parsed.iter().map(|it| it.validity().not_after.timestamp().max(0).cast_unsigned());
         let is_vouched_for = parsed.get(1).and_then(uri_of).is_some_and(|uri| uri.contains('/'));
         Ok(Self {
             cluster: cluster.to_owned(),
             principal: principal.map_err(|why| Unproven(format!("has a bad URI: {why}")))?,
             serial: first.serial.to_str_radix(16),
-            expires: expiries.min().expect("it has a first"),
+            expires: parsed.iter().map(end_of).min().expect("it has a first"),
             voucher: is_vouched_for.then(|| Self::read(&chain[1..]).map(Box::new)).transpose()?,
         })
+    }
+
+    /// A chain may have certificates that its path does not need, such as the old copy of a renewed intermediate.
+    pub(crate) fn without_spares(mut self, chain: &[CertificateDer], authorities: &[TrustAnchor]) -> Self {
+        let ends = Vec::from_iter(chain.iter().filter_map(|it| parse(it).ok()).map(|it| end_of(&it)));
+        while self.expires < ends[0]
+            && Self::verify(chain, authorities, unix_now().max(self.expires + 1)).is_ok()
+        {
+            self.expires = ends.iter().copied().filter(|&it| it > self.expires).fold(ends[0], u64::min);
+        }
+        self
     }
 
     /// `now` is in seconds since 1970.
@@ -102,6 +113,10 @@ pub(crate) fn unix_now() -> u64 {
     UnixTime::now().as_secs()
 }
 
+fn end_of(certificate: &X509Certificate) -> u64 {
+    certificate.validity().not_after.timestamp().max(0).cast_unsigned()
+}
+
 pub(super) fn parse<'a>(certificate: &'a CertificateDer) -> Result<X509Certificate<'a>, Unproven> {
     X509Certificate::from_der(certificate)
         .map(|it| it.1)
@@ -147,6 +162,20 @@ impl From<webpki::Error> for Unproven {
             }
             webpki::Error::CaUsedAsEndEntity => "is an authority's own".into(),
             webpki::Error::RequiredEkuNotFoundContext(_) => "lacks the extended key usage clientAuth".into(),
+            webpki::Error::UnsupportedSignatureAlgorithmContext(_)
+            | webpki::Error::UnsupportedSignatureAlgorithmForPublicKeyContext(_) => {
+                "has an authority whose signature is not supported; use Ed25519, P-256 or P-384 with SHA-256 or SHA-384, \
+                 or RSA, with a salt as long as the hash if that is PSS"
+                    .into()
+            }
+            webpki::Error::UnsupportedCriticalExtension => {
+                "or an authority of it has a critical extension that is not supported, such as policyConstraints or \
+                 certificatePolicies"
+                    .into()
+            }
+            webpki::Error::NameConstraintViolation => {
+                "is outside its authority's name constraints, or those are on URIs, which is not supported".into()
+            }
             other => format!("cannot be used ({other})"),
         })
     }

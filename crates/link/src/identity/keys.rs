@@ -123,7 +123,8 @@ fn hint(public: &CertificateDer) -> DistinguishedName {
 pub(super) fn signing_key(der: &[u8]) -> Result<Arc<dyn SigningKey>, String> {
     let key = der.try_into().ok().and_then(|key| sign::any_supported_type(&key).ok());
     key.ok_or_else(|| {
-        "its private key is damaged, or is not Ed25519, P-256, P-384 or RSA of 2,048 bits or more".into()
+        "its private key is damaged, or is not Ed25519, P-256, P-384 or RSA of 2,048, 3,072 or 4,096 bits"
+            .into()
     })
 }
 
@@ -134,6 +135,7 @@ fn check_own(certified: &Certified) -> Result<(Arc<CertifiedKey>, Trust, Identit
     let chain = Vec::from_iter(certified.chain.iter().cloned().map(CertificateDer::from));
     let identity =
         Identity::verify(&chain, &anchors, unix_now()).map_err(|why| format!("its certificate {why}"))?;
+    let identity = identity.without_spares(&chain, &anchors);
     let key = match &certified.key {
         Key::Own(der) => CertifiedKey::new(chain, signing_key(der)?),
         Key::AtNode(socket) => CertifiedKey::new(chain, Arc::new(KeyAtNode(socket.clone()))),

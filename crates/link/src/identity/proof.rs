@@ -10,6 +10,7 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 use tokio::time::Instant;
 
+use super::keys::Trust;
 use super::{Identity, Keys, unix_now};
 use crate::Credentials;
 
@@ -30,8 +31,12 @@ pub(crate) struct Proof {
 impl Proof {
     /// For a handshake in which `keys` have accepted `chain`.
     pub fn new(us: &Credentials, keys: Arc<Keys>, chain: &[CertificateDer]) -> io::Result<Self> {
-        let peer =
-            keys.identity.is_some().then(|| Identity::read(chain)).transpose().map_err(io::Error::other)?;
+        let peer = match &keys.trust {
+            Trust::Keys(_) => None,
+            Trust::Authorities { anchors, .. } => {
+                Some(Identity::read(chain).map_err(io::Error::other)?.without_spares(chain, anchors))
+            }
+        };
         let life_s = peer.as_ref().map(|it| (it.expires + 1).saturating_sub(unix_now()).min(LONGEST_LIFE_S));
         let expires = life_s.map(|it| Instant::now() + Duration::from_secs(it));
         Ok(Self { peer: peer.map(Arc::new), us: us.clone(), keys, changes: None, expires })
