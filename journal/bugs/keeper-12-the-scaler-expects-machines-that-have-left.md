@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of the operator's tools found it. A pool's `count` starts to fail, and its machines then leave. `tenure scale` still expects them, and starts no other pool.
+A tester of the operator's tools found it. A pool's `count` began to fail, and its idle machines left. Tasks waited for them, and the next pool was not started.
 
 ## Cause
 
-The scaler keeps the last good count, and plans tasks onto its missing machines.
+The last good count stayed in force, and its machines that were not in the cluster counted as on their way.
 
 ## Fix
 
-None has been built yet.
+A pool whose `count` fails has no machines on their way.
 
 ## Tests
 
-`of_a_pool_that_had_machines_fails`.
+`pool_that_had_machines`.
+
+## Cost
+
+If `count` fails for two rounds while machines are booting, the next pool starts some too.

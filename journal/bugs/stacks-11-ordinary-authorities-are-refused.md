@@ -10,7 +10,7 @@ The library that verifies certificates supports fewer algorithms and extensions 
 
 ## Fix
 
-None has been built yet.
+The errors now name what is not supported, and what to use instead. Such authorities are still refused, since `rustls-webpki` with `ring` cannot verify them.
 
 ## Tests
 

@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of older libraries and certificates found it. A head reads `--etcd-identity` and `--metrics-identity` only as it starts, so it goes on using an expired certificate.
+A tester of older libraries and of certificates found it. A head went on using its first `--etcd-identity` and `--metrics-identity` after they had been renewed.
 
 ## Cause
 
-Nothing watches those two files.
+It read those files only as it started.
 
 ## Fix
 
-None has been built yet.
+It reads etcd's files again after each call that fails, and that of the metrics every 2 s. A file that cannot be used leaves the last good one in use.
 
 ## Tests
 
-`head_takes_its_renewed_certificate_for_etcd`, `head_takes_its_renewed_certificate_for_metrics`.
+`takes_its_renewed_certificate_for_etcd` and `takes_its_renewed_certificate_for_metrics`.
+
+## Cost
+
+None.

@@ -116,7 +116,7 @@ def test_a_job_that_gets_no_cpu_is_reported(cluster, script, tmp_path, trace):
     hog = gated.remote(trace, "gate")
     trace.wait_for("gate")
     # At the same priority, a small job's first task would start beside the long one.
-    source = "import tenure; tenure.init(name='starved', priority='low'); "
+    source = "import tenure; tenure.init(name='starved', priority=-1); "
     source += "tenure.get(tenure.remote(lambda: 0).remote())"
     starved = script(source, TENURE_ADDRESS=cluster.address)
     pager.wait_for("DemandUnmet")

@@ -154,6 +154,41 @@ def test_each_second_of_a_long_history_is_billed_once_in_its_hour(cluster, tmp_p
     assert "a whole hour" in usage(cluster, "--until=2026-12-31T23:58:21Z").stderr
 
 
+def test_a_job_is_billed_for_its_work_before_and_after_its_driver_was_given_up(cluster, script, tmp_path):
+    keep_history(cluster, tmp_path / "history")
+    cluster.add_node(cpus=8), cluster.add_node(cpus=1)
+    source = """
+        import os, signal, time, tenure
+        tenure.init(account="rates")
+        nap = tenure.remote(time.sleep).options(num_cpus=8)
+        tenure.get(nap.remote(2))
+        os.kill(os.getpid(), signal.SIGSTOP)
+        tenure.get(nap.remote(1))
+    """
+    driver = script(source, TENURE_ADDRESS=cluster.address)
+    eventually(lambda: [it["state"] for it in ask(cluster, "jobs")["jobs"]] == ["silent"], "the verdict")
+    time.sleep(6)  # The node has its receipt by then, and forgets the job.
+    driver.process.send_signal(signal.SIGCONT)
+    driver.succeed()
+    eventually(lambda: 24 <= ask(cluster, "usage")["rows"]["rates"]["cpu_seconds"] < 40, "both tasks' bill")
+
+
+def test_a_job_that_ends_with_no_head_keeps_its_bill_and_the_time_of_its_end(cluster, tmp_path):
+    keep_history(cluster, tmp_path / "history")
+    cluster.add_node(cpus=8)
+    tenure.init(cluster.address, account="rates")
+    job = tenure.get_runtime_context().get_job_id()
+    get(tenure.remote(time.sleep).options(num_cpus=8).remote(1))
+    cluster.head.kill()
+    tenure.shutdown()
+    ended = time.time()
+    time.sleep(2)
+    keep_history(cluster, tmp_path / "history")
+    eventually(lambda: past_job(cluster, job)["state"] == "succeeded", "the driver's last report")
+    assert past_job(cluster, job)["until"] <= ended
+    eventually(lambda: ask(cluster, "usage")["rows"]["rates"]["cpu_seconds"] >= 8, "the bill")
+
+
 def test_a_new_head_bills_what_is_left_of_a_job_and_keeps_the_work_of_dead_nodes(cluster, tmp_path):
     """The old head's last save is moved to an earlier hour, in which the job looks lost."""
     history = tmp_path / "history"

@@ -276,7 +276,9 @@ impl JobReporter {
         if let Some((witnesses, own)) =
             self.witnesses.take().zip(reports.iter().find(|it| Some(it.job) == own_job))
         {
-            self.own.ending.get_or_init(|| (own.clone(), witnesses));
+            self.own.ending.get_or_init(|| {
+                (JobReport { ended_at: Some(crate::calendar::date()), ..own.clone() }, witnesses)
+            });
         }
         reports.extend(self.of_others.iter().take(PASSED_ON_AT_ONCE).cloned());
         for (job, by) in self.kills.iter().filter(|_| is_head_new).cloned() {

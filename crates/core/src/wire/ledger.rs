@@ -62,6 +62,8 @@ pub struct JobReport {
     pub driver: Option<(Incarnation, Option<Verdict>)>,
     /// Other nodes give it only to tell a new head of a kill.
     pub outcome: Option<JobOutcome>,
+    /// When the driver left, by its own clock. A head takes it only from a report that was passed on, which may be late.
+    pub ended_at: Option<Moment>,
     /// By the tasks' name.
     pub functions: Vec<(String, FunctionCounts)>,
     /// When a task of the job last printed on this node.

@@ -125,6 +125,11 @@ impl Entry {
         }
     }
 
+    /// The job had ended by then, though this head has heard of it only later.
+    pub fn note_end_by(&mut self, at: Moment) {
+        self.ended = Some(self.ended.unwrap_or_else(words::now).min(words::seconds(at)));
+    }
+
     /// `None` says that the driver is alive, perhaps again.
     pub fn on_verdict(&mut self, verdict: Option<Verdict>) {
         self.is_verdict_own = true;

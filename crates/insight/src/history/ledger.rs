@@ -195,6 +195,7 @@ impl Ledger {
             let receipt = (report.wants_receipt || is_passed_on).then(|| report.receipt());
             let (was_killed, killer) = self.entries.update(job, |entry| {
                 let was_killed = entry.killer().is_some();
+                report.ended_at.into_iter().for_each(|at| entry.note_end_by(at));
                 if !(was_killed && is_word_of_kill) {
                     entry.on_report(report);
                 }
