@@ -2,16 +2,20 @@
 
 ## How it showed
 
-A tester of the operator's tools found it. A submitted script fails before it has joined. It is in no history, and no alert fires.
+A tester of the operator's tools found it. A submitted script failed in its imports. It was in no history, and no alert fired.
 
 ## Cause
 
-Only a driver reports a job to the head, and the launch tells it nothing.
+Only a driver reported a job to the head.
 
 ## Fix
 
-None has been built yet.
+If a submission fails for good, and its last launch never joined or exited with 0, its node passes a report on to the head as a driver would have. A script that fails after a `shutdown()` that went well is still recorded only as that job.
 
 ## Tests
 
-`in_its_imports_is_recorded_and_paged`.
+`fails_in_its_imports`.
+
+## Cost
+
+None.

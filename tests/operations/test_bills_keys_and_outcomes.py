@@ -791,7 +791,6 @@ def test_control_a_drain_takes_a_certificate_that_was_renewed_before_it(firm, tr
 
 
 OPEN_CASES = {
-    "test_a_submitted_script_that_fails_in_its_imports_is_recorded_and_paged": "keeper-6",
     "test_a_submitted_job_ends_when_its_users_certificate_expires": "keeper-16",
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The agent starts with the first request that needs it, and ends when its input does. Requests and answers are
 //! lines that start with a number, so one that waits for storage holds up no other. A request's second word says who makes
-//! it. The node reads nothing else in them.
+//! it. The node reads nothing else in them. A line that starts with `failed` is a [`FailedLaunch`].
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
@@ -13,8 +13,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::json;
-use tenure_core::{AgentAnswer, JobId, NodeId, Report};
+use tenure_core::{
+    Accounts, AgentAnswer, JobDescription, JobId, JobOutcome, JobReport, Moment, NodeId, Part, Report,
+};
 use tenure_link::{Inquirer, Voucher};
 
 use crate::NodeOptions;
@@ -33,6 +36,19 @@ pub struct Agent {
     running: Option<Running>,
     next_number: u64,
     finishing_since: Option<Instant>,
+    failures: (mpsc::Sender<FailedLaunch>, mpsc::Receiver<FailedLaunch>),
+}
+
+/// A submitted job has failed in a way that no driver has told the head of, as in its script's imports.
+#[derive(Deserialize)]
+struct FailedLaunch {
+    id: u64,
+    name: String,
+    user: String,
+    account: Option<String>,
+    hostname: String,
+    started_us: u64,
+    reason: String,
 }
 
 struct Running {
@@ -60,6 +76,7 @@ impl Agent {
             running: None,
             next_number: 0,
             finishing_since: None,
+            failures: mpsc::channel(),
         }
     }
 
@@ -81,11 +98,31 @@ impl Agent {
         }
     }
 
+    /// The last report that the driver of a failed launch would have given.
+    pub fn take_failure(&self, accounts: &Accounts) -> Option<JobReport> {
+        let FailedLaunch { id, name, user, account, hostname, started_us, reason } =
+            self.failures.1.try_recv().ok()?;
+        let admitted = [account.as_deref(), None]
+            .into_iter()
+            .find_map(|it| accounts.admit(&user.as_str().into(), it, None).ok());
+        let account = admitted.as_ref().map_or(&*user, |it| accounts.name_of(it)).to_owned();
+        let description =
+            JobDescription { name, user, account, hostname, pid: 0, started: Moment(started_us) };
+        Some(JobReport {
+            job: JobId::of_driver(NodeId(id)),
+            part: Part { node: NodeId(id), number: 0 },
+            description: Some(description),
+            outcome: Some(JobOutcome::Failed(reason)),
+            ended_at: Some(crate::calendar::date()),
+            ..JobReport::default()
+        })
+    }
+
     /// An inquirer that is dropped is hung up on.
     pub fn relay(&mut self, request: &str, may_start: bool, inquirer: Inquirer) {
         self.running.take_if(|it| it.reader.is_finished());
         if let (None, Some(command), true) = (&self.running, &mut self.command, may_start) {
-            let started = Running::start(command, self.voucher.as_ref());
+            let started = Running::start(command, self.voucher.as_ref(), self.failures.0.clone());
             self.running = started.inspect_err(|error| tracing::warn!(%error, "cannot start the agent")).ok();
         }
         match &self.running {
@@ -103,7 +140,11 @@ impl Agent {
 }
 
 impl Running {
-    fn start(command: &mut Command, voucher: Option<&Voucher>) -> io::Result<Self> {
+    fn start(
+        command: &mut Command,
+        voucher: Option<&Voucher>,
+        failures: mpsc::Sender<FailedLaunch>,
+    ) -> io::Result<Self> {
         let mut process = command.spawn()?;
         voucher.inspect(|it| it.note_agent(process.id()));
         let (mut input, output) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
@@ -114,7 +155,9 @@ impl Running {
         let inquirers = Arc::clone(&unanswered);
         let reader = thread::Builder::new().name("tenure-agent".into()).spawn(move || {
             for line in BufReader::new(output).lines().map_while(Result::ok) {
-                if let Some((number, answer)) = line.split_once(' ')
+                if let Some(fields) = line.strip_prefix("failed ") {
+                    drop(serde_json::from_str(fields).map(|it| failures.send(it).is_ok()));
+                } else if let Some((number, answer)) = line.split_once(' ')
                     && let Some(inquirer) = number.parse().ok().and_then(|it| inquirers.lock().remove(&it))
                 {
                     inquirer.tell(Report::Agent(AgentAnswer(Some(answer.to_owned()))));

@@ -23,7 +23,7 @@ INNER_RUNS = "runs-of-the-script"
 
 _CLOSE, _LEAVE, _UNCONFIRMED, _CONFIRM = True, False, "unconfirmed", "confirmed"
 """What a note says that the script's success is to do with a run."""
-_WORD_OF_KILL, _SESSION_KILLED, _SAVED = "killed", "session-killed", "saved"
+_WORD_OF_KILL, _SESSION_KILLED, _JOINED, _SAVED = "killed", "session-killed", "joined", "saved"
 _POLL_S = 0.01
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
@@ -80,6 +80,21 @@ def leave_word_of_kill(folder_of_notes: os.PathLike[str]) -> None:
         os.mkdir(os.path.join(folder_of_notes, _WORD_OF_KILL))
 
 
+def note_start_of_session() -> None:
+    _leave_mark(_JOINED)
+    refuse_if_killed()  # From here on the head tells it.
+
+
+def has_joined(folder_of_notes: Path) -> bool:
+    return (folder_of_notes / _JOINED).exists()
+
+
+def _leave_mark(name: str) -> None:
+    if _path:
+        with contextlib.suppress(OSError):
+            os.mkdir(os.path.join(os.path.dirname(_path), name))
+
+
 def refuse_if_killed() -> None:
     if _path and os.path.exists(os.path.join(os.path.dirname(_path), _WORD_OF_KILL)):
         raise JobKilledError("The job has been killed, so its run stays open.")
@@ -94,9 +109,8 @@ def leave_run_alone() -> None:
 def note_end_of_session(is_killed: bool) -> None:
     global _launch
     if is_killed:
-        if _path and _is_the_script():
-            with contextlib.suppress(OSError):
-                os.mkdir(os.path.join(os.path.dirname(_path), _SESSION_KILLED))
+        if _is_the_script():
+            _leave_mark(_SESSION_KILLED)
         leave_run_alone()
     _launch = None
 

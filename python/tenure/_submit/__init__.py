@@ -11,6 +11,7 @@ the job's run, and the head has no part in it.
 | `folders` | Both of these | The script's folder |
 | `agent` | An agent | Its answers to those requests |
 | `callers` | An agent | Who may make each request |
+| `to_node` | An agent | The lines that it writes to its node |
 | `submission` | An agent | A submission's files: what to run, who runs it, its output and its outcome |
 | `supervisor` | An agent | When to launch the script, and when the job has ended |
 | `launch` | An agent | One launch: its lease, its script and its outcome |

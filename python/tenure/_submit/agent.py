@@ -19,7 +19,7 @@ from pathlib import Path
 from tenure._native import checksum, is_revoked, make_private_folder
 from tenure._resume import mounts
 from tenure._storage import absolute
-from tenure._submit import callers
+from tenure._submit import callers, to_node
 from tenure._submit.agents import Agents, Found
 from tenure._submit.submission import Job, Outcome, Position, Submission, killed_by
 from tenure._submit.supervisor import Supervisor
@@ -201,7 +201,7 @@ def _is_called(text: str, id: str, name: str | None) -> bool:
 def main() -> None:
     # A service manager signals every process of a node, which then drains. Its scripts run until it stops.
     signal.signal(signal.SIGTERM, lambda *_: None)
-    agent, writing = Agent(int(sys.argv[1], 16), Path(sys.argv[2])), threading.Lock()
+    agent = Agent(int(sys.argv[1], 16), Path(sys.argv[2]))
 
     def answer(number: str, caller: str, request: str) -> None:
         try:
@@ -211,8 +211,7 @@ def main() -> None:
             reply = json.dumps({"Err": str(error)})
         except Exception as error:
             reply = json.dumps({"Err": f"on {os.uname().nodename}, {error}"})
-        with writing:
-            print(number, reply, flush=True)
+        to_node.write(number, reply)
 
     if os.environ.get("TENURE_IDENTITY"):
         threading.Thread(target=agent.kill_revoked_users_jobs, daemon=True).start()

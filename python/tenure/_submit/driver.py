@@ -152,6 +152,10 @@ class Driver:
         was_killed = note.was_killed or job_notes.was_session_killed(self._runs_file.parent)
         return exit_note.ExitNote(was_killed, may_pass=note.may_pass and status != 0)
 
+    def has_failed_as_a_job(self) -> bool:
+        """Whether the script has joined the cluster and then failed, so that the history has a job of it."""
+        return self._process.returncode != 0 and job_notes.has_joined(self._runs_file.parent)
+
     def notes_of_runs(self) -> bytes:
         with contextlib.suppress(FileNotFoundError):
             return self._runs_file.read_bytes()

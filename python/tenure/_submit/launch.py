@@ -22,7 +22,7 @@ from tenure._native import make_private_folder
 from tenure._resume import mounts
 from tenure._resume.run import LEASE_S, LINGERING_S, Claim, Run
 from tenure._storage import Storage, open_address
-from tenure._submit import folders
+from tenure._submit import folders, to_node
 from tenure._submit.agents import QUICK_S
 from tenure._submit.driver import Driver, Output
 from tenure._submit.outages import TICK_S, despite_outages
@@ -67,6 +67,7 @@ class Launch:
         self._killed: Outcome | None = None
         self._driver: Driver | None = None
         self._saved_notes = b""
+        self._started = time.time()
         self._keeps_folder = self._is_abandoned = False
 
     def run(self, not_before: float) -> None:
@@ -291,6 +292,9 @@ class Launch:
         if (recorded := despite_outages(id, record)) is None:
             self._output.say(f"Job {id} {outcome.reason}. It will be started again.")
         else:
+            is_known_to_head = self._driver is not None and self._driver.has_failed_as_a_job()
+            if recorded.status and not recorded.is_kill and not is_known_to_head:
+                to_node.report_failure(self._job, self.claim.number, self._started, recorded.reason)
             despite_outages(id, recorded.close_runs)
             for address in recorded.unconfirmed:
                 advice = Run(open_address(address)).how_to_reopen()
