@@ -284,6 +284,76 @@ def test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over(
     assert get(call) == 1
 
 
+@tenure.remote(num_cpus=0)
+class Account:
+    def __init__(self):
+        self.balance = 0
+
+    def add(self, amount):
+        self.balance += amount
+
+    def total(self, extras):
+        return self.balance + sum(tenure.get(extras))
+
+    def keep(self, handles):
+        self.kept = handles
+
+    def give_back(self):
+        return self.kept
+
+
+def test_a_call_that_outlives_its_worker_comes_after_that_workers_earlier_calls(local, trace):
+    account = Account.remote()
+
+    @handing_over
+    def plan():
+        account.add.remote(gated.remote(trace, "gate", 1))
+        return os.getpid(), add.remote(account.total.remote([tenure.put(10)]), 100)
+
+    pid, total = get(plan.remote())
+    trace.wait_for("gate")
+    kill(pid)
+    trace.open("gate")
+    assert get(total) == 111
+
+
+def test_a_dead_workers_other_results_are_lost_while_its_call_is_awaited(cluster, trace):
+    cluster.start(cpus=4)
+    keeper, account = Account.remote(), Account.remote()
+
+    @handing_over
+    def plan():
+        tenure.get(keeper.keep.remote([tenure.put(1), gated.remote(trace, "other")]))
+        account.add.remote(gated.remote(trace, "gate", 1))
+        return os.getpid(), account.total.remote([])
+
+    pid, total = get(plan.remote())
+    others, other_pid = get(keeper.give_back.remote()), trace.wait_for("other").pid
+    kill(pid)
+    for handle in others:
+        with pytest.raises(OwnerLostError):
+            tenure.get(handle, timeout=10)
+    eventually(lambda: not is_running(other_pid), "the other task to stop")
+    trace.open("gate")
+    assert get(total) == 1
+
+
+def test_an_unfinished_call_of_an_actor_outlives_the_machine_that_handed_it_over(cluster, trace):
+    doomed, lasting = cluster.start(2)
+    account, wait = Account.options(**lasting.pin).remote(), gated.options(**lasting.pin)
+
+    @tenure.remote(hand_over=True, **doomed.pin)
+    def plan():
+        account.add.remote(wait.remote(trace, "gate", 1))
+        return account.total.remote([])
+
+    total = get(plan.remote())
+    trace.wait_for("gate")
+    doomed.kill()
+    trace.open("gate")
+    assert get(total) == 1
+
+
 def test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death(local, tmp_path):
     write = tenure.remote(lambda: time.sleep(2) or (tmp_path / "output").write_text("x"))
     pid, child = get(handing_over(lambda: (os.getpid(), write.remote())).remote())
@@ -292,9 +362,9 @@ def test_a_child_that_writes_a_file_runs_again_soon_after_its_lenders_death(loca
 
 
 OPEN_CASES = {
-    "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "twins-51",
+    "test_an_unfinished_call_of_an_actor_outlives_the_machine_that_handed_it_over": "twins-51",
 }
 
 EXPECTED_ERRORS = {
-    "test_an_unfinished_call_of_an_actor_outlives_the_worker_that_handed_it_over": "has died or left",
+    "test_an_unfinished_call_of_an_actor_outlives_the_machine_that_handed_it_over": "has died or left",
 }

@@ -78,6 +78,7 @@ impl Message {
             Self::Located { answer: Answer::Failed(failure), .. } => require(
                 failure.exception().is_none_or(|exception| {
                     exception.seq.kind() == ResultKind::InputSnapshot
+                        || exception.seq.is_twin()
                         || exception == TaskId::of_first_output(failure.result).exception()
                 }),
                 "the exception of another task",

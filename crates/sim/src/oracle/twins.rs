@@ -4,7 +4,7 @@
 //!
 //! - A twin is never lost with its original's owner.
 //! - It has its original's value, unless it has run itself. Then so have the twins that were made from it.
-//! - It does not run until something has gone wrong, nor ever beside an ordinary attempt of the same task.
+//! - It does not run until something has gone wrong, nor ever beside an ordinary attempt of the same task. Nor do their descendants.
 //! - A value that has twins inside is no reference to their originals, which must therefore be reclaimed.
 
 use std::rc::Rc;
@@ -12,7 +12,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_core::{Cause, Failure, Node, OwnerId, ResultId, TaskId, TwinView};
 
-use super::{Call, Oracle, Submission, Value};
+use super::{Call, Exemption, Oracle, Submission, Value};
 use crate::env::Env;
 use crate::shell::Machines;
 use crate::violation::{Checked, ensure};
@@ -65,6 +65,11 @@ impl Oracle {
         let twins =
             self.twins.all.keys().filter(|&&twin| self.with_originals(twin).skip(1).any(|it| it == result));
         twins.copied().chain([result]).collect()
+    }
+
+    /// Every owner's twins of a result that some process has made.
+    pub(super) fn twins_of(&self, root: ResultId) -> impl Iterator<Item = ResultId> {
+        self.twins.by_root.iter().filter(move |(key, _)| key.1 == root).flat_map(|(_, twins)| twins).copied()
     }
 
     /// The result that a process has made, which this one is or stands for.
@@ -138,15 +143,43 @@ impl Oracle {
         if self.twins.all.is_empty() || self.history.life(worker).is_confined {
             return Ok(());
         }
-        for (&other, &task) in self.running.iter().filter(|&(_, &task)| task != call.id) {
-            let is_beside = self.root_call(task).id == root && !self.history.life(other).is_confined;
+        let is_ordinary =
+            |&(&other, &task): &(&OwnerId, &TaskId)| task != call.id && !self.history.life(other).is_confined;
+        for (&other, &task) in self.running.iter().filter(is_ordinary) {
+            let theirs = self.call_of(task).expect("it is running");
+            let Some((one, two)) = self.twinned_ancestors(call, theirs) else { continue };
+            let is_left = (one.id, two.id) != (call.id, task) && (self.has_stood(one) || self.has_stood(two));
             ensure!(
-                !is_beside,
+                env.exemptions.grant(is_left.then_some(Exemption::ChildLeftRunning), call.id),
                 OneAttemptAtATime,
-                result,
-                "{worker:?} starts it while {other:?} runs {task:?}"
+                one.id.first_output(),
+                "{worker:?} starts {:?} for it, while {other:?} runs {task:?} for {:?}",
+                call.id,
+                two.id
             );
         }
         Ok(())
+    }
+
+    /// Two tasks that are the same under different names, and that these two are or descend from.
+    fn twinned_ancestors<'a>(&'a self, one: &'a Call, two: &'a Call) -> Option<(&'a Call, &'a Call)> {
+        let line = |call: &'a Call| {
+            let line =
+                std::iter::successors(Some(call), |it| self.call_of(it.parent?).map(|parent| &**parent));
+            line.map(|it| (it, self.root_call(it.id).id)).collect::<Vec<_>>()
+        };
+        let (ours, theirs) = (line(one), line(two));
+        let mut pairs = ours.iter().flat_map(|ours| theirs.iter().map(move |theirs| (ours, theirs)));
+        pairs
+            .find(|(ours, theirs)| ours.1 == theirs.1 && ours.0.id != theirs.0.id)
+            .map(|(ours, theirs)| (ours.0, theirs.0))
+    }
+
+    /// Whether the task's owner lives, and has had its value. The children of the run that gave it are the program's own.
+    fn has_stood(&self, call: &Call) -> bool {
+        let has_had_value =
+            call.outputs().any(|it| self.results.get(&it).is_some_and(|it| it.handed_out.is_some()))
+                || call.attempts.borrow().runs.iter().any(|run| run.was_heard);
+        has_had_value && !self.history.is_dead(call.id.owner)
     }
 }

@@ -99,3 +99,16 @@ fn a_graft_of_many_pages_loses_nothing_wherever_its_lender_is_lost() {
         script.check(|report| saw(report, "error", 0..=0));
     }
 }
+
+#[test]
+fn an_output_is_not_ready_if_its_caller_has_no_room_for_a_value_inside_it() {
+    let steps = [submit(maker([put(4 << 20, &[])], &[0]), &[], &[]), get(0)];
+    let mut script = Script::new(1, steps);
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (1 << 20, 1 << 20);
+    // Disks grow without limit once the last fault has healed.
+    script.at(900.0, Fault::Reconnect(1)).check(|report| {
+        // The driver reads the output again as it ends. Were that ready, only the last read of the `put` would fail.
+        saw(report, "error: store full", 2..=2);
+        saw(report, "driver: warned", 0..=0);
+    });
+}

@@ -127,6 +127,8 @@ pub(in crate::owner) struct Inner {
     /// Other owners'. They are held while `is_holding`.
     pub borrowed: Vec<ResultId>,
     pub is_holding: bool,
+    /// Whether the value is the twin of an exception, which its number does not show.
+    pub is_exception: bool,
     pub renames: Renames,
     pub search: Search,
 }

@@ -44,8 +44,20 @@ impl CopyIndex {
 }
 
 impl Results {
+    /// Whether the result has gone with its worker, though the table remains.
+    pub fn is_lost(&self, seq: Seq) -> bool {
+        self.spared.as_ref().is_some_and(|spared| {
+            let is_later = seq.is_twin() && seq >= spared.twins_from;
+            seq.kind() == ResultKind::Output && !is_later && !spared.results.contains(seq)
+        })
+    }
+
     /// What a reader should be told, if the result has got as far as it needs.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
+        if self.is_lost(seq) {
+            let failure = crate::Failure::of(self.owner.result(seq), crate::Cause::OwnerLost);
+            return Some(if need.wants_bytes() { Answer::Failed(failure.into()) } else { Answer::Finished });
+        }
         let entry = self.entries.get_mut(seq)?;
         if !entry.is_finished()
             && let Some(failure) = self.overdue.get(&seq)
@@ -62,7 +74,9 @@ impl Results {
             return entry.is_finished().then_some(Answer::Finished);
         }
         // Another owner's copy of it (`inherited.rs`) would not hold the handles inside.
-        if need == Need::Copy && seq.kind() == ResultKind::Exception && entry.inner.is_some() {
+        if need == Need::Copy
+            && entry.inner.as_ref().is_some_and(|it| it.is_exception || seq.kind() == ResultKind::Exception)
+        {
             return Some(Answer::Finished);
         }
         if !entry.is_available(cx) {

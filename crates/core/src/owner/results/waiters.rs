@@ -99,6 +99,10 @@ impl Waiters {
         }
     }
 
+    pub fn wake_all(&mut self) {
+        self.changed.extend(self.by_result.iter().map(|(seq, _)| seq));
+    }
+
     pub fn wake_stranded(&mut self) {
         self.stalled.clear();
         std::mem::take(&mut self.stranded).into_iter().for_each(|seq| self.wake(seq));
