@@ -46,11 +46,13 @@ and an audit that freed one output's copy while another's was still being listed
 
 ## What is left
 
-- **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that is lost first. The same goes for the end of a generator. See below.
+- **An unfinished call of an actor has no recipe** (twins-51). Its answer is addressed to the worker, so the twin fails if that one's machine is lost first. The end of a generator fails if even the worker is. See below.
 - **The caller waits out the originals' leases** if the lender's whole node is lost. Otherwise it [asks that node](hand-over-at-any-size.md#a-family-ends-by-an-answer).
 - **A twin and its original are rebuilt apart** (twins-53). Each owner sees only its own attempts.
 
 ### Why twins-51 is still open
+
+If only the worker dies, its node now [keeps the call](bugs/twins-51-a-handed-over-call-dies-with-its-worker.md). The rest of this section is about the loss of its machine.
 
 A runtime could do better, so it is no limit. Four mends were worked out on paper, and none was built.
 

@@ -736,6 +736,5 @@ def test_control_a_driver_hears_that_an_actors_node_has_crashed(cluster, tmp_pat
 
 
 OPEN_CASES = {
-    "test_a_handed_over_failure_keeps_an_exception_that_has_a_handle": "witness-10",
     "test_docs_1_a_drain_rebuilds_nothing_of_a_driver_that_was_declared_dead": "docs-1",
 }
