@@ -182,8 +182,9 @@ impl JobReporter {
         self.drained_at.get_or_insert_with(Instant::now).elapsed() >= STOP_PATIENCE
     }
 
+    /// A head that keeps no history bills nobody, so nothing waits for one.
     pub fn are_counts_saved(&self) -> bool {
-        self.tallies.unsaved().next().is_none()
+        !self.head_saves_logs || self.tallies.unsaved().next().is_none()
     }
 
     /// What a node that is leaving asks others to tell the next head. Call it after the last report.

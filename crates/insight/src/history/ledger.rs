@@ -184,8 +184,9 @@ impl Ledger {
     }
 
     fn on_reports(&self, node: NodeId, reports: Vec<JobReport>, caller: &Connection) {
-        self.members.with(|all| _ = all.insert(node, caller.clone()));
-        if reports.is_empty() || reports.iter().any(|it| it.printed_at.is_some()) {
+        let mut is_first = false;
+        self.members.with(|all| is_first = all.insert(node, caller.clone()).is_none());
+        if is_first || reports.is_empty() || reports.iter().any(|it| it.printed_at.is_some()) {
             send(caller, FromLedger::SavesLogs(self.archivist.is_some()));
         }
         for report in reports {
