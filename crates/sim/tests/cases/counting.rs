@@ -124,6 +124,19 @@ fn nor_a_generator_that_has_yielded_a_kept_item() {
 }
 
 #[test]
+fn a_task_with_state_waits_to_load_the_handle_of_a_driver_that_has_had_its_verdict() {
+    let task = on(1, [child_that_calls(), get(0), sleep(10.0), Step::Load(0), get(1)]);
+    Script::new(3, [sleep(1.0), actor(), with_actor(task, &[]), sleep(30.0), get(0)])
+        .driver([put(LARGE, &[]), publish(0), sleep(60.0)])
+        .without_grace_period(4)
+        .at(3.0, pause(4, 15.0))
+        .check(|report| {
+            saw(report, "task: run again", ..1);
+            saw(report, "error", ..1);
+        });
+}
+
+#[test]
 fn no_task_reads_a_value_that_may_differ_before_it_is_ready() {
     let snapshot = Task { nature: Nature::Kept, ..task_on(1, [sleep(0.5)], value(LARGE, &[])) };
     let steps = [submit(snapshot, &[], &[]), submit(on(1, [sleep(2.0)]), &[0], &[]), release(0), get(1)];

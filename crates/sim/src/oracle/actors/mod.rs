@@ -37,6 +37,8 @@ pub(super) struct Actors {
     with_state: FxHashSet<OwnerId>,
     /// The tasks that have ever done so.
     users: FxHashSet<TaskId>,
+    /// The other tasks that have had state.
+    unrepeatable: FxHashSet<TaskId>,
     order: order::Order,
 }
 
@@ -95,7 +97,17 @@ impl Oracle {
     pub fn note_state(&mut self, worker: OwnerId) {
         if self.running.contains_key(&worker) && !self.may_hold_fallback(worker) {
             self.actors.with_state.insert(worker);
+            self.actors.unrepeatable.insert(self.running[&worker]);
         }
+    }
+
+    /// Whether a run of the task may have had state. Word of a descendant's use of an actor may or may not have reached it.
+    pub(super) fn may_have_had_state(&self, task: TaskId) -> bool {
+        let descends =
+            |&user: &TaskId| self.call_of(user).is_some_and(|it| self.ancestors(it).any(|it| it.id == task));
+        self.actors.users.contains(&task)
+            || self.actors.unrepeatable.contains(&task)
+            || self.actors.users.iter().any(descends)
     }
 
     pub(super) fn has_used_actors(&self, task: TaskId) -> bool {

@@ -37,7 +37,7 @@ impl Oracle {
 
         let is_of_silence = matches!(failure.cause, Cause::OwnerLost | Cause::ActorUnavailable { .. });
         if !(is_of_silence || failure.is_shelved)
-            || !makers.iter().any(|it| it.is_life() || self.actors.users.contains(&it.id))
+            || !makers.iter().any(|it| it.is_life() || self.may_have_had_state(it.id))
         {
             return Ok(false);
         }
