@@ -76,8 +76,12 @@ def run_chains():
     import tenure
 
     with behind_a_link("1gbit", nodes=1):
-        first = tenure.remote(keep=True)(lambda: time.sleep(0.2) or bytes(2 * MB))
-        step = tenure.remote(keep=True)(lambda value: value + b"x")
+
+        class Blob(bytes):
+            """It is kept for its type. With `keep=True`, each step would be copied before the next read it."""
+
+        first = tenure.remote(lambda: time.sleep(0.2) or Blob(2 * MB))
+        step = tenure.remote(lambda value: Blob(value + b"x"))
         tenure.get(tenure.remote(len).remote(step.remote(first.remote())))  # Starts the worker.
         before, ends = received(), []
         for _ in range(5):

@@ -98,7 +98,8 @@ def on_a_cluster(site, program):
     """Returns all that the driver printed, and whether it ended well."""
     (node,) = site.add_nodes()
     # Rebuilds are counted by the driver, so one that makes them has to stay until the test has seen that.
-    rebuilds = "tenure.wait(" in program
+    is_kept = "tenure.setup(snapshot.load" in program  # That set-up reads a file.
+    rebuilds = "tenure.wait(" in program and not is_kept
     driver = site.start(write_modules(site, program) + ("wait_for_the_test()" if rebuilds else ""))
     if "lose_nodes()" in program:
         driver.read()
@@ -111,7 +112,7 @@ def on_a_cluster(site, program):
         120,
     )
     assert STALL not in driver.output(), "The job waits for a node, and does not raise."
-    if not driver.has_ended():
+    if rebuilds and not driver.has_ended():
         eventually(lambda: site.cluster.total("tasks_rebuilt_total"), "a rebuild to be counted")
         driver.go_on()
     succeeded = driver.process.wait(120) == 0
