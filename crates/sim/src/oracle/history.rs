@@ -300,6 +300,10 @@ impl History {
         self.declared.iter().filter(|(incarnation, _)| incarnation.node == node).map(|(_, &at)| at).max()
     }
 
+    pub fn last_verdict(&self) -> Option<Time> {
+        self.declared.values().copied().max()
+    }
+
     pub fn first_declared_at(&self, node: NodeId) -> Option<Time> {
         self.declared.iter().filter(|(incarnation, _)| incarnation.node == node).map(|(_, &at)| at).min()
     }

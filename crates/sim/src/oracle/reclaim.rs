@@ -149,6 +149,8 @@ impl Oracle {
         let original = self.results.get(&result).and_then(|it| it.stands_for);
         let mut nodes = self.nodes_that_had(original.unwrap_or(result));
         nodes.extend(copies.iter().map(|&(node, _)| node));
+        // A twin has held its original, though no process on its node has.
+        nodes.extend(self.with_twins(result).into_iter().map(|it| it.owner.node));
         let mut sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
         let awaits_node = is_recent(env.troubles.hindered_until(&sites));
         sites.push(Site::Head);

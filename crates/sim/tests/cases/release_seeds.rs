@@ -97,3 +97,8 @@ fn the_children_of_an_attempt_that_lost_to_its_backup_do_not_run_beside_the_winn
 fn a_twin_does_not_start_while_its_original_runs() {
     passes(&Plan::with_twins(82000647));
 }
+
+#[test]
+fn nor_does_a_twin_whose_outputs_have_been_dropped() {
+    passes(&Plan::with_twins(93001732));
+}

@@ -18,9 +18,7 @@ use crate::owner::twins::grafting::{self, Container};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Taker, Unavailable};
-use crate::{
-    AttemptId, Cause, CopyId, Extent, Message, NodeId, Output, OwnerId, ResultId, Seq, StoreFull, TaskSeq,
-};
+use crate::{AttemptId, Cause, CopyId, Extent, Message, NodeId, OwnerId, ResultId, Seq, StoreFull, TaskSeq};
 
 /// Why an attempt's outputs could not be secured.
 pub(in crate::owner) enum Insecure {
@@ -33,19 +31,8 @@ pub(in crate::owner) enum Insecure {
 }
 
 /// Starts to get what the owner's node needs to keep an output. Returns how many things it must wait for.
+/// If there is a `lender`, twins take the place of its handles inside the value.
 pub(in crate::owner) fn secure(
-    state: &mut OwnerState,
-    ended: Ended,
-    result: Seq,
-    output: &Output,
-    services: &mut Services,
-) -> u32 {
-    let container = Container { result, inner: output.inner.clone(), renames: Default::default() };
-    secure_value(state, ended, container, output.lender, services)
-}
-
-/// The same for any value. If there is a `lender`, twins take the place of its handles inside the value.
-pub(in crate::owner) fn secure_value(
     state: &mut OwnerState,
     ended: Ended,
     container: Container,

@@ -13,6 +13,7 @@ use crate::owner::copies::securing;
 use crate::owner::retries::{self, failing};
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, ending};
+use crate::owner::twins::grafting::Container;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::Gate;
@@ -36,7 +37,8 @@ pub(in crate::owner) fn secure(
     }
     state.results.entry(seq).stage = Stage::Securing(exception.digest);
     state.results.set(seq, ending::value(exception, runner), &mut services.cx);
-    let pending = securing::secure(state, ended, seq, exception, services) + u32::from(ended.awaits_leader);
+    let pending = securing::secure(state, ended, Container::of(seq, exception), exception.lender, services)
+        + u32::from(ended.awaits_leader);
     let run = state.tasks.run(task);
     (run.phase, run.raised) = (Phase::Securing { runner, attempt: ended.id, pending }, Some(failure));
     if pending == 0 {

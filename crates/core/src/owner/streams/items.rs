@@ -83,7 +83,8 @@ fn add(state: &mut OwnerState, runner: NodeId, item: &StreamItem, services: &mut
 }
 
 /// Whether a rebuild could make the item from nothing but this owner's results, and can be trusted to match.
-fn can_be_rebuilt(OwnerState { tasks, results, .. }: &mut OwnerState, item: &StreamItem) -> bool {
+fn can_be_rebuilt(state: &mut OwnerState, item: &StreamItem) -> bool {
+    let OwnerState { tasks, results, .. } = state;
     let task = tasks.task(item.task.seq);
     let is_within_reach = match item.reach {
         Reach::Inputs => true,
@@ -95,7 +96,7 @@ fn can_be_rebuilt(OwnerState { tasks, results, .. }: &mut OwnerState, item: &Str
         && item.output.doubt.is_none()
         && task.template.required_node().is_none()
         && task.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
-        && !(task.template.verify && task.handles().iter().any(|&it| results.may_lead_to_change(it)))
+        && !doubted::reads_unverified(state, item.task.seq, Reach::Handles)
 }
 
 /// Each item must match its first value, seen or not, since it belongs with others that may have been.

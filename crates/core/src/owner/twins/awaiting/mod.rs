@@ -1,25 +1,25 @@
 //! A twin's first run, in which its original stands in for an attempt.
 //!
-//! The twin asks the lender until the original is ready, and then for its value. A store that has the bytes lists them under the
-//! twin's name too, so none move. They are then accepted like any attempt's outputs, and kept or doubted if the original was.
-//! The original's failure is the twin's, and its exception gets a twin too.
+//! The twin asks the lender until the original is ready, and then takes its [value](values). The original's failure is the
+//! twin's, and its exception gets a twin too.
 //!
-//! If the lender is lost, the twin turns to the original's own original, if it had one that needs nothing of the lender's. After the last, it *strays*: it runs
-//! its own recipe, or fails if it has none. Its value may then differ from the original's, so the twins that depend on it stray too.
+//! If the lender is lost, the twin turns to the original's own original, if it had one that needs nothing of the lender's. After
+//! the last, it *strays*: it runs its own recipe, or fails if it has none. Its value may then differ from the original's, so the
+//! twins that depend on it stray too.
+
+mod values;
 
 use std::sync::Arc;
 
 use smallvec::{SmallVec, smallvec};
+use values::{accept, drop_question};
+pub(super) use values::{ask_again_soon, on_duplicated, on_values};
+pub(in crate::owner) use values::{before_commit, has_duplicate};
 
 use super::families::{self, Descent, Families};
-use super::first_runs::{self, Clocks};
-use super::grafting::{self, Container};
-use super::{Twins, is_stand_in};
-use crate::context::Context;
-use crate::owner::copies::seconds::{self, Goal};
+use super::{Twins, grafting, is_stand_in};
+use crate::owner::copies::replicas;
 use crate::owner::copies::securing::Insecure;
-use crate::owner::copies::{self, doubted, replicas, securing};
-use crate::owner::results::entry::{Stage, Stored, Value};
 use crate::owner::results::{inherited, unread};
 use crate::owner::retries::{failing, rule};
 use crate::owner::state::OwnerState;
@@ -29,8 +29,8 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::Asker;
 use crate::{
-    Ancestry, Answer, Cause, CopyId, Digest, Failure, GraftedRecipe, Made, Maturity, Message, Need, NodeId,
-    Original, OriginalBytes, Reach, ResultId, ResultKind, Seq, Set, Stop, TaskId, TaskSeq, Time, TwinMessage,
+    Ancestry, Answer, Cause, Digest, Failure, GraftedRecipe, Made, Maturity, Message, Need, NodeId, Original,
+    ResultId, ResultKind, Seq, Set, Stop, TaskId, TaskSeq, Time, TwinMessage,
 };
 
 #[derive(Clone, Debug)]
@@ -134,6 +134,12 @@ impl Awaiting {
 
     fn lender(&self) -> Option<crate::OwnerId> {
         Some(self.lent.first()?.originals.first()?.owner)
+    }
+
+    /// The parent and the lender of each family that it belongs to, or has left.
+    pub fn families(&self) -> impl Iterator<Item = (TaskSeq, crate::OwnerId)> {
+        let lenders = self.given_up.iter().map(|it| it.owner).chain(self.lender());
+        lenders.map(|lender| (self.descent.parent, lender))
     }
 
     fn join_family(&mut self, families: &mut Families) {
@@ -435,172 +441,6 @@ pub(super) fn on_exception_grafted(
             state.twins.resting.push(seq);
         }
     }
-}
-
-pub(super) fn on_values(
-    state: &mut OwnerState,
-    seq: TaskSeq,
-    values: Option<Vec<Original>>,
-    services: &mut Services,
-) {
-    let Some(Awaiting { step: Step::AskingForValues, lent, .. }) = state.twins.awaiting.get(&seq) else {
-        return;
-    };
-    let Some(values) = values.filter(|values| values.len() == lent.len()) else {
-        return ask_again_soon(state, seq, &mut services.cx);
-    };
-    let Services { cx, placement, .. } = &*services;
-    let will_last = |node: &&NodeId| !cx.suspicion.is_suspect(**node) && !placement.is_draining(**node);
-    let stored = lent.iter().zip(&values).filter_map(|(lent, value)| match &value.bytes {
-        OriginalBytes::Inline(_) => None,
-        // This node fetches the bytes if none that has them will do.
-        OriginalBytes::Stored(it) => {
-            Some((*it.sources.iter().find(will_last).unwrap_or(&cx.me.node), it.clone(), lent.twin))
-        }
-    });
-    let stored: Vec<_> = stored.collect();
-    let values = values.into_iter().map(|value| (value, None)).collect();
-    if stored.is_empty() {
-        return accept(state, seq, values, services);
-    }
-    awaiting(state, seq).step = Step::Duplicating(values);
-    let messages = |question| {
-        let message = |(node, original, twin)| (node, TwinMessage::Duplicate { question, original, twin });
-        stored.into_iter().map(message).collect()
-    };
-    super::ask(state, seq, messages, services);
-}
-
-pub(super) fn on_duplicated(
-    state: &mut OwnerState,
-    seq: TaskSeq,
-    (node, copy): (NodeId, CopyId),
-    is_done: bool,
-    services: &mut Services,
-) {
-    let Some(Awaiting { step: Step::Duplicating(values), lent, .. }) = state.twins.awaiting.get_mut(&seq)
-    else {
-        return;
-    };
-    let Some(place) = lent.iter().position(|lent| is_done && lent.twin == copy.result.seq) else {
-        return ask_again_soon(state, seq, &mut services.cx);
-    };
-    values[place].1 = Some(node);
-    if !state.twins.questions.contains_key(&seq) {
-        let values = std::mem::take(values);
-        accept(state, seq, values, services);
-    }
-}
-
-/// Whether the node has a copy of the twin, which waits for those of its task's other outputs.
-pub(in crate::owner) fn has_duplicate(state: &OwnerState, twin: Seq, node: NodeId) -> bool {
-    let mut asking = state.twins.questions.range(..=TaskSeq::of_first_output(twin));
-    let awaiting = asking.next_back().and_then(|(task, _)| state.twins.awaiting.get(task));
-    let Some(Awaiting { step: Step::Duplicating(values), lent, .. }) = awaiting else { return false };
-    lent.iter().zip(values).any(|(lent, (_, at))| lent.twin == twin && *at == Some(node))
-}
-
-/// A question has come to nothing, so the twin starts again with locating its originals.
-pub(super) fn ask_again_soon(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
-    if state.twins.awaiting.contains_key(&seq) {
-        drop_question(state, seq, cx);
-        state.twins.resting.push(seq);
-    }
-}
-
-/// Frees the copies that have been made for a value which will not be accepted.
-fn drop_question(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
-    state.twins.questions.remove(&seq);
-    let awaiting = awaiting(state, seq);
-    let Step::Duplicating(values) = std::mem::replace(&mut awaiting.step, Step::Idle) else { return };
-    for (Lent { twin, .. }, (value, node)) in awaiting.lent.clone().into_iter().zip(values) {
-        if let (OriginalBytes::Stored(location), Some(node)) = (value.bytes, node) {
-            copies::add_lasting(state, state.results.copy(twin, location.copy.checksum), node, cx);
-        }
-    }
-}
-
-/// Secures the originals' values as the twins', as `ending::accept` does an attempt's outputs.
-fn accept(
-    state: &mut OwnerState,
-    seq: TaskSeq,
-    values: Vec<(Original, Option<NodeId>)>,
-    services: &mut Services,
-) {
-    let (owner, task) = (state.results.owner, state.tasks.get(seq).expect("it has a run"));
-    let ended = Ended::alone(services.placement.new_attempt(), owner.task(seq));
-    let must_keep = is_stand_in(&task.template)
-        || values.iter().any(|(value, _)| !value.has_recipe)
-        || task.inputs().iter().any(|&input| state.results.own(input).is_none());
-    let maker = values.iter().find_map(|&(_, node)| node);
-    let is_doubted = !must_keep
-        && (values.iter().any(|(value, _)| value.is_doubted)
-            || (maker.is_some() && doubted::reads_unverified(state, seq, Reach::Handles)));
-    let handles = finished_handles(state, seq);
-    let run = state.tasks.run(seq);
-    (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
-
-    let awaiting = awaiting(state, seq);
-    awaiting.step = Step::Accepted;
-    if let (None, Some((first, _))) = (awaiting.made, values.first()) {
-        let clocks = Clocks { sent: first.sent, received: services.cx.now };
-        awaiting.made = first.made.map(|made| clocks.convert(made, clocks.received));
-    }
-    awaiting.stored_on = maker;
-    let (lent, lender) = (awaiting.lent.clone(), awaiting.lender().unwrap_or(owner));
-    let mut pending = u32::from(grafting::await_handles(state, ended, lender, handles));
-    for (Lent { twin, originals, .. }, (original, node)) in lent.into_iter().zip(values) {
-        let Original { bytes, digest, inner, renames, .. } = original;
-        let node = node.unwrap_or(services.cx.me.node);
-        let value = match bytes {
-            OriginalBytes::Inline(bytes) => Value::Inline(bytes),
-            OriginalBytes::Stored(at) => Value::Stored(Stored::on(node, at.copy.checksum, at.size)),
-        };
-        if state.results.get(twin).is_none() {
-            if let Value::Stored(stored) = value {
-                copies::add_lasting(state, state.results.copy(twin, stored.checksum), node, &mut services.cx);
-            }
-            continue;
-        }
-        state.results.set(twin, value, &mut services.cx);
-        state.results.hold(twin);
-        let entry = state.results.entry(twin);
-        (entry.stage, entry.is_seen, entry.is_doubted) = (Stage::Securing(digest), true, is_doubted);
-        if must_keep {
-            // A value may contain its own handle, which it does not hold.
-            let own_name = (!inner.is_empty()).then_some((originals[0], owner.result(twin)));
-            let renames = renames.pairs().iter().copied().chain(own_name).collect();
-            let container = Container { result: twin, inner, renames };
-            pending += securing::secure_value(state, ended, container, Some(lender), services);
-        } else if is_doubted {
-            pending += u32::from(seconds::take(state, twin, Goal::Secure(seq, ended.id), services));
-        }
-    }
-    state.tasks.run(seq).phase = Phase::Securing { runner: owner.node, attempt: ended.id, pending };
-}
-
-/// The unfinished twins among a task's handles whose originals had finished before its own.
-fn finished_handles(state: &OwnerState, seq: TaskSeq) -> Vec<Seq> {
-    let task = state.tasks.get(seq).expect("it has a run");
-    let was_first = |&(place, handle): &(usize, &ResultId)| {
-        let maker = state.results.own(*handle).and_then(|_| state.results.task_of(handle.seq));
-        let maker = maker.and_then(|maker| state.twins.awaiting.get(&maker));
-        maker.is_some_and(|maker| maker.is_told || place < task.inputs().len())
-    };
-    task.handles().iter().enumerate().filter(was_first).map(|(_, handle)| handle.seq).collect()
-}
-
-/// A task's outputs are about to become ready. If they are its originals', so do those that have only a recipe.
-pub(in crate::owner) fn before_commit(state: &mut OwnerState, seq: TaskSeq, services: &Services) {
-    let awaiting = seq.first_output().is_twin().then(|| state.twins.awaiting.get(&seq)).flatten();
-    let Some(&Awaiting { step: Step::Accepted, ref absent, made, .. }) = awaiting else { return };
-    for &(twin, digest) in absent {
-        if let Some(entry) = state.results.get_mut(twin) {
-            (entry.stage, entry.is_seen) = (Stage::Finished(digest), true);
-        }
-    }
-    let unknown = Made { ended: services.cx.now, ran_us: 0, output_bytes: 0, platform: None };
-    first_runs::adopt(state, seq, made.unwrap_or(unknown), services);
 }
 
 pub(super) fn on_undone(state: &mut OwnerState, seq: TaskSeq) {
