@@ -96,3 +96,5 @@ change that (`containers_volume`). It also fails, unless `TENURE_TOKEN` is set, 
 
 `TENURE_TRUST_LOCAL_USERS=1` now accepts a folder of root's that others can write, and the refusal names that variable. It is not the default, since a process cannot tell
 a container's volume from a shared machine's `/scratch` with the same mode.
+
+The two cases that were left have since been closed, as [old-16](old-16-planted-code-after-a-cleaner.md) says.
