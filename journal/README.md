@@ -77,6 +77,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [poison-tasks](poison-tasks.md) | Tell a task that brings nodes down from its neighbours and from churn, in four nodes. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [a-worker-ends-as-python-does](a-worker-ends-as-python-does.md), [drafts-are-only-a-place-to-write](drafts-are-only-a-place-to-write.md), [history-outlives-its-head](history-outlives-its-head.md) | Exit handlers, threads, drafts and unsaved records. |
+| [attempts-that-cannot-count](attempts-that-cannot-count.md) | One test guards every effect that goes through tenure, and a result whose rebuild may draw other numbers is kept. |
 | [side-effects-of-lost-attempts](side-effects-of-lost-attempts.md), [guards-that-stay-partial](guards-that-stay-partial.md) | The proofs about files, and the guards that were not rebuilt. |
 
 ## Heads, links and verdicts

@@ -15,6 +15,8 @@ tenure discarded such an attempt's value and let everything else that it did sta
 | It asks on entering the block too. | An attempt that waited behind a cut with a whole draft would keep its confined replacement from publishing. |
 | A reader of a task that was given up is shown the error if it provably outlives that task. | The review proposed to kill every such reader. A task that got the handle from a `Queue` would then be killed at every try. |
 
+In the same runs as below, a small `tenure.output` on a memory disk took 0.7 to 1.2 ms, where it had taken 0.4 ms. That includes other changes of the same day.
+
 **What is left.** A pause between the node's answer and the rename can still publish late, as can a nested attempt for about a second at each level, or
 while word of its ancestor's loss is behind a backlog. Such a file is a deterministic task's own, and holds no fallback. A process that a task has forked
 or started does not ask, and nor does a thread of an earlier task.
@@ -25,7 +27,14 @@ A follower that acts could be killed at its first effect, but that would repeat 
 does not go through tenure. So no task follows outputs that may differ: those of a task that has `keep=True`, has submitted anything, or has used
 the runtime in a way that depends on timing. Outputs that are kept only for their types or their libraries are still followed, since their task is deterministic.
 
-NUMBERS
+On four CPUs of a busy machine, in three alternate runs, a step of a chain took this long. Plain chains and floods of independent calls did not change beyond the noise.
+
+| Steps with `keep=True` | Before | After |
+|---|---|---|
+| A small value | 15 to 36 µs | 63 to 139 µs |
+| An array of 80 kB | 112 to 129 µs | 154 to 325 µs |
+
+Between machines each step also waits for its second copy, which was not timed.
 
 ## Random numbers of children
 
