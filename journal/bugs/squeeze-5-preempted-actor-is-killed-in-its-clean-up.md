@@ -16,7 +16,7 @@ A node that cannot take a worker out of the idle class, and has no delegated con
 
 ## Tests
 
-`test_a_preempted_actor_finishes_its_clean_up`.
+`test_a_preempted_actor_finishes_its_clean_up`. `test_it_finishes_on_a_node_that_cannot_undo_preemption` is expected to fail.
 
 ## Cost
 

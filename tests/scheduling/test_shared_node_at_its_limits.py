@@ -297,8 +297,8 @@ class Writer:
         compute_and_save(0.5, self.folder)
 
 
-def end_an_actor_beside_urgent_work(cluster, script, folder, computes):
-    join(cluster, cpus=1, store_bytes=64 * MIB, prefix=on_cores(1))
+def end_an_actor_beside_urgent_work(cluster, script, folder, computes, restrictions=()):
+    join(cluster, cpus=1, store_bytes=64 * MIB, prefix=[*on_cores(1), *restrictions])
     writer = tenure.remote(num_cpus=1)(Writer).remote(str(folder))
     tenure.get(writer.ping.remote(), timeout=60)
     urgent = script(URGENT, FOLDER=str(folder), SECONDS_="12", COMPUTES=str(computes))
@@ -315,6 +315,12 @@ def test_a_preempted_actor_finishes_its_clean_up(cluster, script, tmp_path):
 
 
 @pytest.mark.alone
+@pytest.mark.privileged
+def test_it_finishes_on_a_node_that_cannot_undo_preemption(cluster, script, tmp_path):
+    restrictions = ["prlimit", "--nice=0", "setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"]
+    end_an_actor_beside_urgent_work(cluster, script, tmp_path, True, restrictions)
+
+
 def test_control_it_finishes_if_the_urgent_task_only_sleeps(cluster, script, tmp_path):
     end_an_actor_beside_urgent_work(cluster, script, tmp_path, computes=False)
 
@@ -596,6 +602,6 @@ def test_control_a_queue_is_not_much_slower_with_twenty_readers(cluster):
     compare_queues(cluster, 20)
 
 
-OPEN_CASES = {}
+OPEN_CASES = {"test_it_finishes_on_a_node_that_cannot_undo_preemption": "squeeze-5"}
 
-EXPECTED_ERRORS = {}
+EXPECTED_ERRORS = {"test_it_finishes_on_a_node_that_cannot_undo_preemption": "clean-up to save its rows"}
