@@ -11,7 +11,7 @@ Five rules, none of which has a list of functions' names.
 
 1. **A fill for a key that the caller has is a repeat.** It may change no file and no rows of SQLite, and its result is compared as it ends (`surroundings/fills.py`).
 2. **A clearing is seen at the type** (`clearings.rs`). A task's clearing goes to its children as a number that follows from its lineage.
-3. **A fill has random streams of its own**, which follow from the job, the cache, its clearings and the key (`draws/of_fills.py`).
+3. **A fill has random streams of its own**, which follow from the job, the cache, its clearings and the key. This one [was undone](#streams-for-fills-were-undone).
 4. **An entry lasts only if its key's equality covers the whole key** (`surroundings/cache_keys.py`).
 5. **No variable is undone alone after a command to an object that cannot be read** (`digests/commands.py`).
 
@@ -51,11 +51,27 @@ The figures are from three alternating runs on four cores of a busy machine, wit
 
 So a task that does little but miss in a cache is up to three times slower. Most of that is Python's work of saving and starting two generators, which `Twister` could do natively.
 
+## Streams for fills were undone
+
+A tester of these fixes found five bugs in rule 3 within minutes, and four were silent in plain use. All five programs were right at 1acf5991.
+
+| Bug | What the streams did |
+|---|---|
+| hedge-1 | A second fill of a key had the first one's numbers. Twenty tasks that summed 252 shocks under a default `lru_cache` all simulated one path. |
+| hedge-2 | Every worker drew the same name for its own file, and emptied the others' rows. |
+| hedge-8, hedge-9 | A state that the task put back, or a seed in the cached function, no longer reached the next draw. |
+| hedge-6 | A long key made each miss 15 times slower. |
+
+The rule assumes that a cached function is meant to have one value for a key, but programs also use a cache to hold one task's or one process's numbers. Giving every task the same path is worse than pricer-3, so the rule went.
+`patches/streams-for-fills.patch` puts it back. The costs above were measured with it.
+
+One rule has not been tried: let an entry end with its task if its fill has moved the task's stream. That is what a fork would do, and it would make rebuilds repeat. But each task would have its own table of shocks, and a cached `SVC().fit` would run in every task.
+
 ## What is left
 
 - A repeat's command, its request to a server, and its write through a connection that was opened outside any guard.
 - A task's clearing does not reach tasks that others submit (pricer-6).
-- A fill beside threads that run the job's code gets no streams. If it draws, each task computes the entry for itself.
+- A `functools` cache whose function draws (pricer-3 and hedge-4).
 - A count that names a file, and a key of a cache that is declared `local`.
 - A command that is a free function, and a library's static state (known-25).
 

@@ -10,12 +10,9 @@ A fill drew from its task's stream, and its entry lasted all the same.
 
 ## Fix
 
-A fill has streams of its own, which follow from the job, the cache and the key. If it has to use the task's, its entry does not last. A hand-written memo that draws with no seed raises. [What a fill does](../what-a-fill-does.md) has the design.
+It is open for `functools` caches. Streams for each fill closed it, and caused worse bugs, so they were undone: see [what a fill does](../what-a-fill-does.md#streams-for-fills-were-undone).
+A hand-written memo that draws with no seed raises, and one that draws after the task's seed ends with its task.
 
 ## Tests
 
-`test_3_` in `test_pricing_code.py`, and the first part of `test_fills_of_caches.py`.
-
-## Cost
-
-Each miss takes longer. The design's page has the figures.
+`test_3_` in `test_pricing_code.py` is expected to fail. `a_hand_written_memo_may_not_keep_a_tasks_numbers` passes.

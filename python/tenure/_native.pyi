@@ -27,6 +27,7 @@ __all__ = [
     "MethodTemplate",
     "NativeFiles",
     "Newborn",
+    "NotedMethod",
     "ObjectRef",
     "Outline",
     "Parts",
@@ -98,6 +99,12 @@ __version__: str
 DRAFT_PREFIX: str
 LEAVES_COMMANDS: int
 NONE_HASH: int
+
+@final
+class NotedMethod:
+    def __new__(cls, method: Callable[..., Any], note: Callable[[object], object]) -> NotedMethod: ...
+    def __call__(self, *args: Any, **kwargs: Any) -> Any: ...
+    def __get__(self, instance: object, owner: type | None = None, /) -> Any: ...
 
 @final
 class ObjectRef(Generic[_T_co]):

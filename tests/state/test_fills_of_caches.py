@@ -27,65 +27,6 @@ def run(script, tmp_path, monkeypatch):
 
 # Random numbers
 
-TABLES = {
-    "keys": "@functools.cache\ndef table(at): return DRAW",
-    "a factory's caches": "TABLES = [functools.cache(lambda: DRAW) for _ in 'ab']\ndef table(at): return TABLES[at]()",
-    "equal objects' properties": """
-class Model:
-    @functools.cached_property
-    def table(self): return DRAW
-MODELS = [Model(), Model()]
-def table(at): return MODELS[at].table""",
-    "equal objects' methods": """
-class Model:
-    @functools.cache
-    def table(self): return DRAW
-MODELS = [Model(), Model()]
-def table(at): return MODELS[at].table()""",
-}
-COUNTS_OF_DISTINCT = """
-    task = remote(max_calls=2)(lambda: (eval(DRAW, vars(lib)), lib.table(0), lib.table(1), eval(DRAW, vars(lib))))
-    before, first, second, after = zip(*get([task.remote() for _ in range(6)]))
-    print(len({*first}), len({*second}), len({*first, *second, *before, *after}))
-"""
-
-
-@pytest.mark.parametrize("draw", ["random.gauss()", "np.random.normal()", "RNG.normal()"])
-@pytest.mark.parametrize("kind", TABLES)
-def test_all_workers_fill_an_entry_alike_and_no_other_draw_repeats_it(run, kind, draw):
-    lib = "RNG = np.random.default_rng()\n" + TABLES[kind].replace("DRAW", draw)
-    assert run(COUNTS_OF_DISTINCT.replace("DRAW", repr(draw)), lib) == "1 1 14"
-
-
-def test_a_cleared_cache_draws_other_numbers(run):
-    source = """
-        read, seen = remote(lambda: lib.table(0)), set()
-        for _ in range(3):
-            seen.update(get([read.remote(), read.remote()]))
-            lib.table.cache_clear()
-        again = remote(lambda: [(lib.table.cache_clear(), lib.table(0))[1] for _ in range(2)])
-        print(len(seen), len({it for each in get([again.remote() for _ in range(3)]) for it in each}))
-    """
-    assert run(source, TABLES["keys"].replace("DRAW", "random.random()")) == "3 6"
-
-
-def test_a_fill_that_raises_gives_the_task_its_stream_back(run):
-    lib = """
-        @functools.cache
-        def table(): return 1 / (0 * random.random())
-        def draw():
-            try: table()
-            except ZeroDivisionError: return random.random()
-    """
-    assert run("print(len({*get([remote(lib.draw).remote() for _ in range(4)])}))", lib) == "4"
-
-
-def test_a_fill_after_the_tasks_seed_follows_that_seed(run):
-    lib = TABLES["keys"].replace("DRAW", "random.random()")
-    lib += "\ndef draw(seed): random.seed(seed); return table(0) == random.Random(seed).random()"
-    assert run("print(get([remote(lib.draw).remote(it) for it in (1, 2, 1)]))", lib) == "[True, True, True]"
-
-
 MEMOS = {
     "table": "M = {}\ndef table(at):\n if at not in M: M[at] = random.random()\n return M[at]",
     "singleton": "M = None\ndef table(at):\n global M\n if M is None: M = random.random()\n return M",

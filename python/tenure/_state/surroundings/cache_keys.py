@@ -4,7 +4,6 @@ import dataclasses
 import enum
 import functools
 import inspect
-from collections.abc import Callable
 from typing import Any
 
 from tenure._inspection import reach
@@ -14,25 +13,6 @@ def is_whole(key: Any) -> bool:
     """Whether a key that equals this one is as good as this one. An `__eq__` of the job's may omit a part."""
     parts = _compared_parts(key)
     return parts is not None and all(map(is_whole, parts))
-
-
-def text_of(key: Any, place_of: Callable[[object], str | None]) -> str | None:
-    """It is the same in every worker, and differs between unequal keys. `None` if there is no such text."""
-    if (kind := type(key)) in reach.ATOMS:
-        return hex(key) if kind is int else repr(key)  # A long integer has no `repr`.
-    if isinstance(key, enum.Enum):
-        return f"{kind.__qualname__}.{key._name_}"
-    if reach.is_code(kind) and "<" not in (name := str(getattr(key, "__qualname__", "<"))):
-        return f"{reach.module_name_of(key)}.{name}"
-    if not reach.is_hashed_by_value(kind):
-        return "keywords" if kind is object else place_of(key)
-    if (parts := _compared_parts(key)) is None:
-        return None
-    if not parts and not reach.is_jobs(kind) and kind is not tuple:
-        return None if " at 0x" in (text := repr(key)) else text
-    texts = [it for part in parts if (it := text_of(part, place_of)) is not None]
-    texts = sorted(texts) if isinstance(key, frozenset) else texts
-    return f"{kind.__qualname__}({', '.join(texts)})" if len(texts) == len(parts) else None
 
 
 def _compared_parts(key: Any) -> list[object] | None:

@@ -45,12 +45,9 @@ class Region:
         """It follows each reading of new variables. What the caches have by then is taken as it is."""
         assert self.ledger is not None
         if caches := [*self.ledger.caches()]:
-            place_of = functools.partial(_place_in, weakref.ref(self))
-            self._entries().observe(caches, self.ledger.scope, self._hooks, place_of)
+            self._entries().observe(caches, self.ledger.scope, self._hooks)
             on_result = functools.partial(cached_entries.note_property, self._hooks.on_result)
-            self.ledger.observe_properties(
-                Observer(functools.partial(fills.of_property, place_of), on_result)
-            )
+            self.ledger.observe_properties(Observer(fills.of_property, on_result))
 
     def observe_memos(self, mentioned: Container[str]) -> bool:
         """Returns false if one that has lasted must no longer, since more code now mentions it."""
@@ -103,10 +100,6 @@ class Region:
 
     def is_sent_anew(self, change: Change) -> bool:
         return False
-
-
-def _place_in(region: weakref.ref[Region], value: object) -> str | None:
-    return None if (alive := region()) is None or alive.ledger is None else alive.ledger.place_of(value)
 
 
 def _pass_on(hook: Callable[..., object], region: weakref.ref[Region], store: Store, *result: object) -> bool:
