@@ -11,7 +11,8 @@ tenure discarded such an attempt's value and let everything else that it did sta
 |---|---|
 | A refused attempt is killed, and its file is not merely skipped. | The task would go on as if it had published, and might write a marker that makes its retry skip the file. |
 | A misled attempt may still submit, and its children inherit the mark. | Killing it at its next submission was built first. In two of 800 simulated runs that killed a worker whose `wait` had only presumed a loss, and it would also end the threads of earlier tasks. |
-| `tenure.output` waits for a fresh lease, and not for a round trip. | A submitter starts no other attempt while the lease is fresh. A round trip would make a task with many small files slow behind a distant driver. |
+| A confined attempt's `tenure.output` waits for a fresh lease, and not for a round trip. | A submitter starts no other attempt while the lease is fresh. A round trip would make a task with many small files slow behind a distant driver. |
+| An ordinary attempt that has only lost is left to finish. | Killing it too was landed first, and [lost a file](bugs/throttle-1-a-beaten-attempt-is-killed-half-way.md). |
 | It asks on entering the block too. | An attempt that waited behind a cut with a whole draft would keep its confined replacement from publishing. |
 | A reader of a task that was given up is shown the error if it provably outlives that task. | The review proposed to kill every such reader. A task that got the handle from a `Queue` would then be killed at every try. |
 

@@ -8,6 +8,6 @@
 
 **Fix.** The runner is told that the attempt has lost, and kills it when it reads the child or tries to publish. [The design](../attempts-that-cannot-count.md) has the rule.
 
-**Test.** `test_a_losing_attempt_does_not_replace_the_file_of_a_finished_task`, and the simulator's `an_attempt_that_was_beaten_in_a_pause`.
+**Test.** `test_a_losing_attempt_does_not_replace_the_file_of_a_finished_task`, and the simulator's `a_confined_attempt_that_has_lost`.
 
 **Cost.** Each `tenure.output` asks its node twice. A loser that reaches one costs its worker.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the attempt's return value was discarded.
 
-**Fix.** An attempt that has been shown such an error is killed at `tenure.output`. Any other waits there for a fresh lease, so a node behind a cut publishes nothing. [The design](../attempts-that-cannot-count.md) has the rule.
+**Fix.** An attempt that has been shown such an error is killed at `tenure.output`. Its own node has shown it that error, so this holds behind a cut. [The design](../attempts-that-cannot-count.md) has the rule.
 
 **Test.** `test_an_attempt_behind_a_cut_does_not_replace_the_file_of_a_finished_task`, `test_a_fallback_does_not_become_the_result_by_way_of_a_file`, and the simulator's `counting` cases.
 
-**Cost.** A task waits at `tenure.output` while its submitter or an ancestor's is silent. A process that the task has forked or started does not ask.
+**Cost.** A confined attempt waits at `tenure.output` while its submitter or an ancestor's is silent. A process that the task has forked or started does not ask.

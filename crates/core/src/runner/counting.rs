@@ -6,8 +6,11 @@
 //! Invariant: **an attempt that cannot count publishes no file, cancels no task and uses no actor.** It is killed when it tries.
 //! Its descendants inherit that, since they may have been given a fallback, and the next attempt submits its own.
 //!
-//! A node behind a cut would not hear that an attempt has lost. So before the attempt publishes a file, or is told that a task
-//! has been given up, it waits for a lease that is recent enough to have come after any such news.
+//! An ordinary attempt that has only lost is the exception, and is never told. It holds no fallback, and it may have removed a file
+//! that it is about to write again. No attempt would follow it if it were killed half-way.
+//!
+//! A node behind a cut would not hear that an attempt has lost. So before a confined attempt publishes a file, or any is told that a
+//! task has been given up, it waits for a lease that is recent enough to have come after any such news.
 
 use super::Runner;
 use super::doubts::Miss;
@@ -129,7 +132,8 @@ impl Runner {
             if is_running && !self.allows_effect(process, &mut services.cx) {
                 return;
             }
-            if !is_running || self.slots.slot(attempt).is_confirmed(attempt, since, 0, services) {
+            let is_confined = is_running && self.slots.slot(attempt).attempt.terms.is_confined;
+            if !is_confined || self.slots.slot(attempt).is_confirmed(attempt, since, 0, services) {
                 services.cx.reply(process, Reply::whether(request, true));
             } else {
                 self.pool.worker(process).confirmations.push(waiting);

@@ -58,7 +58,11 @@ impl Oracle {
         for (levels, link) in (1..).zip(line) {
             let (run, since) = (run_of(link), env.ago(NEWS_TAKES * levels));
             let was_read = link.0.first_read.get().is_some_and(|read| run.began < read && read < since);
-            let has_lost = was_read && !run.was_heard && link.0.runs_when_read.get() > Some(1);
+            let has_lost = run.is_confined
+                && !run.has_outlasted_rivals
+                && was_read
+                && !run.was_heard
+                && link.0.runs_when_read.get() > Some(1);
             ensure!(
                 !has_lost || resumed > since || link.0.task.stream.is_some(),
                 LosersChangeNothing,

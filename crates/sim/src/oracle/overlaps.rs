@@ -11,6 +11,7 @@ use tenure_core::{NodeId, OwnerId};
 use super::attempts::Run;
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
+use crate::plan::Step;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -134,10 +135,18 @@ impl Oracle {
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
     pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        let cannot_count = |link| run_of(link).misled_at.is_some() || may_have_lost(link);
+        let cannot_count = |link| self.may_be_misled(link, env) || may_have_lost(link);
         self.may_be_void(call, worker)
             || latest_on(call, worker).is_some_and(cannot_count)
             || self.may_have_lost_ancestor(call, env)
+    }
+
+    /// Whether the run has been shown a failure that may pass, or a `wait` of its may have taken a silent owner for lost.
+    fn may_be_misled(&self, link: Link, env: &Env) -> bool {
+        let (run, steps) = (run_of(link), &link.0.task.steps);
+        let waits = steps.iter().any(|step| matches!(step, Step::Wait { .. } | Step::Poll { .. }));
+        let mut owners = self.holds.ever_by(run.worker).map(|(result, _)| result.owner);
+        run.misled_at.is_some() || (waits && owners.any(|owner| self.may_give_up(run.worker, owner, env)))
     }
 
     /// A follower's attempt does not count if its leader's does not.
@@ -163,7 +172,7 @@ impl Oracle {
                 );
             let may_be_discarded = run.has_finished && may_be_lost && !self.has_counted(ancestor, number);
             is_stopped
-                || run.misled_at.is_some()
+                || self.may_be_misled((ancestor, number), env)
                 || was_beaten_so_far((ancestor, number))
                 || run.is_confined
                     && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))

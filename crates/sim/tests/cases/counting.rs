@@ -71,8 +71,21 @@ fn nor_does_its_child_reach_an_actor() {
 }
 
 #[test]
-fn an_attempt_that_was_beaten_in_a_pause_publishes_no_file() {
+fn an_ordinary_attempt_that_was_beaten_in_a_pause_still_publishes_its_file() {
     on_either([stall(0..1, 8.0), Step::Output]).at(3.0, pause(1, 3.0)).check(|report| {
+        saw(report, "task: run confined", 1..=1);
+        saw(report, "file: published", 2..=2);
+    });
+}
+
+/// The first attempt wins at 7 s, and the confined one comes to its file after 12 s.
+fn with_a_confined_loser() -> Script {
+    on_either([stall(0..1, 6.0), stall(1..2, 8.0), Step::Output]).at(3.0, pause(1, 2.5))
+}
+
+#[test]
+fn a_confined_attempt_that_has_lost_publishes_no_file() {
+    with_a_confined_loser().check(|report| {
         saw(report, "task: run confined", 1..=1);
         saw(report, "file: published", 1..=1);
     });
@@ -81,9 +94,9 @@ fn an_attempt_that_was_beaten_in_a_pause_publishes_no_file() {
 #[test]
 fn nor_does_one_that_is_behind_a_cut() {
     let span = Duration::from_secs(12);
-    on_either([stall(0..1, 8.0), Step::Output])
-        .at(3.0, Fault::Cut { from: Some(Place::Node(1)), to: None, span })
-        .at(3.0, Fault::Cut { from: None, to: Some(Place::Node(1)), span })
+    with_a_confined_loser()
+        .at(6.0, Fault::Cut { from: Some(Place::Node(2)), to: None, span })
+        .at(6.0, Fault::Cut { from: None, to: Some(Place::Node(2)), span })
         .check(|report| saw(report, "file: published", 1..=1));
 }
 

@@ -139,7 +139,7 @@ pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, serv
         if confined.contains(&attempt) {
             placement.let_end_by(due, node, (task, attempt), cx);
         } else {
-            placement.on_beaten(node, (task, attempt), cx);
+            placement.on_beaten(node, (task, attempt));
         }
     }
     for attempt in confined.drain(..).filter(|&it| it != winner.id) {
