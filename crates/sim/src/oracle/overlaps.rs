@@ -145,8 +145,13 @@ impl Oracle {
     fn may_be_misled(&self, link: Link, env: &Env) -> bool {
         let (run, steps) = (run_of(link), &link.0.task.steps);
         let waits = steps.iter().any(|step| matches!(step, Step::Wait { .. } | Step::Poll { .. }));
+        let may_be_presumed_lost = |owner: OwnerId| {
+            self.history.stopped.contains_key(&owner.node)
+                || self.may_give_up(run.worker, owner, env)
+                || self.may_seem_outlawed(owner, run.worker, env)
+        };
         let mut owners = self.holds.ever_by(run.worker).map(|(result, _)| result.owner);
-        run.misled_at.is_some() || (waits && owners.any(|owner| self.may_give_up(run.worker, owner, env)))
+        run.misled_at.is_some() || (waits && owners.any(may_be_presumed_lost))
     }
 
     /// A follower's attempt does not count if its leader's does not.

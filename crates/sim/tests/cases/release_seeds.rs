@@ -69,9 +69,8 @@ fn a_twin_does_not_run_beside_its_original_because_of_an_input_that_they_share()
     passes(&Plan::with_twins(81000392));
 }
 
-/// Open: core-81.
+/// It showed core-81 until other changes altered its run. That wait was not mended.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_whose_output_fits_one_node_starts_there_though_its_job_has_failed_there() {
     passes(&Plan::from_seed(81000975));
 }
