@@ -1,0 +1,11 @@
+# morrow-4: a relaunch waits in `checkpoint` for an input that waits for the script
+
+**Found by** a tester of the fixes to saved runs.
+
+**How it showed.** A name has written a file, and its plain input waits for something that the script does after `checkpoint` returns. A relaunch blocks in `checkpoint`, so that input runs into its own timeout and the launch fails. It is a regression since 1acf5991.
+
+**Cause.** `PlainInputs.become_ready` gives the first slow input at least 60 s, and not 5 s, before it leaves the check to the handle.
+
+**The fix.** None yet.
+
+**Test.** `a_plain_input_may_wait_for_the_scripts_next_line` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
