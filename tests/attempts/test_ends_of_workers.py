@@ -286,12 +286,25 @@ def test_a_handler_may_commit_to_its_imports_database(script, tmp_path):
 def test_a_server_that_a_task_has_left_does_not_hold_up_its_workers_handlers(local, tmp_path):
     def start():
         atexit.register((tmp_path / "saved").touch)
-        import multiprocessing  # Its own handler comes first, and would wait for the server.
+        import multiprocessing
 
         multiprocessing.get_context("fork").Process(target=time.sleep, args=[600], daemon=True).start()
 
     get(tenure.remote(start).remote())
     tenure.shutdown()
+    assert (tmp_path / "saved").exists()
+
+
+def test_a_workers_handlers_run_though_a_process_that_is_no_daemon_never_ends(local, tmp_path):
+    def start():
+        atexit.register((tmp_path / "saved").touch)
+        import multiprocessing  # Its own handler comes first, and would wait for ever.
+
+        multiprocessing.get_context("fork").Process(target=time.sleep, args=[600]).start()
+
+    get(tenure.remote(start).remote())
+    with pytest.raises(tenure.exceptions.ExitHandlerError, match="has not ended within 60 s"):
+        tenure.shutdown()
     assert (tmp_path / "saved").exists()
 
 

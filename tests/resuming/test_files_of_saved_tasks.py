@@ -348,7 +348,35 @@ print(len(sql("select * from t")))
     assert [night.succeed(), night.succeed(FIRST="delete from t")] == ["6", "6"]
 
 
+def test_a_function_that_inserts_rows_is_skipped_only_while_its_database_is_as_it_left_it(night):
+    night.write(f"""{ROWS}
+def book():
+    sql("insert into t values(1)")
+    return square.remote(2)
+tenure.get(tenure.checkpoint("book", book))
+print(len(sql("select * from t")))
+""")
+    assert [night.succeed(), night.succeed(), night.succeed(FIRST="delete from t")] == ["1", "1", "1"]
+
+
+def test_a_renamed_folder_still_answers_for_the_files_that_another_name_has_written(night):
+    night.write(f"""{START}
+@tenure.remote
+def export():
+    (OUT / "draft").mkdir()
+    (OUT / "draft/rows").write_text("row")
+    time.sleep(0.1)
+publish = tenure.remote(lambda _: (OUT / "draft").rename(OUT / "final"))
+(OUT / "final/rows").unlink(missing_ok=True)
+init()
+tenure.get(tenure.checkpoint("publish", publish.remote, tenure.checkpoint("export", export.remote)))
+print(*os.listdir(OUT / "final"))
+""")
+    assert [night.succeed(), night.succeed()] == ["rows", "rows"]
+
+
 OPEN_CASES = {
+    "test_functions_that_insert_rows_are_skipped_only_while_those_are_there": "nights-54",
     "test_a_spawned_process_writes_files_that_a_relaunch_does_not_lose": "dawn-8",
     "test_a_function_that_inserts_rows_and_changes_a_variable_does_not_double_them": "nights-54",
 }

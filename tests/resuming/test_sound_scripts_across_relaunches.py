@@ -293,15 +293,6 @@ house.stop.set()
 
 
 OPEN_CASES = {
-    "test_a_kept_exclusive_connection_does_not_slow_each_task[trigger]": "morrow-6",
     "test_an_imports_thread_that_only_sleeps_does_not_hold_up_the_shutdown[trigger]": "morrow-8",
-    "test_a_function_that_clears_a_table_clears_it_in_each_launch[trigger]": "morrow-1",
-    "test_each_function_that_refills_a_table_is_followed_by_its_own_rows[trigger]": "morrow-1",
-    **{f"test_a_change_that_loses_nothing_doubles_no_rows[{it}-trigger]": "morrow-2" for it in HARMLESS},
-    "test_a_vacuum_doubles_no_rows[trigger]": "morrow-2",
-    "test_an_exit_handler_may_stop_a_process_that_a_task_has_started[trigger]": "morrow-3",
-    "test_a_plain_input_may_wait_for_the_scripts_next_line[trigger]": "morrow-4",
     "test_a_script_may_clear_a_table_that_only_it_writes[trigger]": "morrow-5",
-    "test_a_script_may_remove_an_input_from_a_folder_that_a_task_has_renamed[trigger]": "morrow-5",
-    "test_the_end_of_a_task_spares_the_children_of_a_finished_tasks_command[trigger]": "morrow-7",
 }

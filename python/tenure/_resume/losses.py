@@ -2,6 +2,9 @@
 
 **A name is computed again only on evidence of a loss**, since that repeats whatever its tasks have appended.
 
+A file that has only grown, or a folder that has gone while none of the name's files has, is a mere suspicion.
+**A suspicion does not count against a name that has appended or inserted**, whose rows would surely double.
+
 A file that several names have written is as the last of those left it, and that one may have been lost before
 it could report. Such a file counts as lost only if it is missing, lacks what was appended, or has been
 rewritten by this launch before its first name came up. But if the script or a plain task has read it, the
@@ -21,7 +24,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from tenure._api import runs
 from tenure._code import table_rows, writes
-from tenure._code.file_states import APPENDED, CONTAINER, READ, WRITTEN, FileState
+from tenure._code.file_states import A_FOLDER, APPENDED, CONTAINER, READ, WRITTEN, FileState
 from tenure._resume.digests import with_root, without_root
 from tenure._resume.index import Files, Found, Index, Segment, number_of
 from tenure._resume.lease import LeaseKeeper
@@ -73,6 +76,7 @@ class Losses:
         """By name, the files that have been excused because its tasks removed them."""
         self._tables_seen: dict[str, float] = {}
         self._row_bounds: dict[str, list[int]] = {}
+        self._adders: dict[tuple[str, str], bool] = {}
         self._handlers_files: dict[tuple[str, str], str | None] = {}
 
     def look_before_any_task(self) -> None:
@@ -82,7 +86,7 @@ class Losses:
             for key, records in self._records.items()
             if len(records) > 1 and any(it and it.kind != WRITTEN for _, it in records.values())
         }
-        self._replaced.update(it for it in filled if self.is_new(with_root(it, self._root)))
+        self._replaced.update(it for it in filled if self._is_rewritten(it))
 
         def note_change(path: str, event: str) -> None:
             if event in ("open", "os.rename") and (key := without_root(path, root)) in filled:
@@ -130,6 +134,20 @@ class Losses:
             return os.path.getctime(path) >= self._began
         return False
 
+    def _is_rewritten(self, key: str) -> bool:
+        """A copy of a template may have an old time. A change of mode leaves that of the last write."""
+        with contextlib.suppress(OSError):
+            status = os.stat(with_root(key, self._root))
+            last_ns = max((it.modified_ns for _, it in self._records[key].values() if it), default=0)
+            return status.st_ctime >= self._began and not last_ns <= status.st_mtime_ns < self._began * 1e9
+        return False
+
+    def _has_added(self, launch: str, name: str) -> bool:
+        if (launch, name) not in self._adders:
+            states = self._index.outputs[launch, name].values()
+            self._adders[launch, name] = any(it and it.kind == APPENDED for it in states)
+        return self._adders[launch, name]
+
     def _changed(self, key: str) -> str:
         return f"its tasks have written {with_root(key, self._root)}, which has changed or gone"
 
@@ -147,7 +165,10 @@ class Losses:
         if key.startswith(FOLLOWS):
             return self._rewritten_source(launch, key, state)
         path, name = with_root(key, self._root), name_of(saved)
-        may_grow = saved[0].stamp.version < _FIRST_WITH_HELD_FILES or state.kind != WRITTEN
+        is_old, has_added = saved[0].stamp.version < _FIRST_WITH_HELD_FILES, self._has_added(launch, name)
+        may_grow = is_old or has_added or state.kind != WRITTEN
+        if has_added and not is_old and state == A_FOLDER:  # Older versions do not list a folder's files.
+            return None
         if self._is_lost_since(launch, key):
             return self._changed(key)
         if state.kind == CONTAINER and os.path.isfile(path) and self._has_lost_rows(name, launch, key):
@@ -178,7 +199,7 @@ class Losses:
             return last.is_untouched_at(path) or all(it.is_kept_at(path) for it in states)
         if key in self._replaced and any(it.kind != WRITTEN for it in states):
             return False
-        return os.path.exists(path) and (key in self._written or not self.is_new(path))
+        return os.path.exists(path) and (key in self._written or not self._is_rewritten(key))
 
     def _is_lost_since(self, launch: str, key: str) -> bool:
         return self._lost_in.get(key, 0) > number_of(launch)
@@ -296,6 +317,8 @@ class Losses:
             if rows_key not in self._row_bounds:
                 self._row_bounds[rows_key] = self._rows_before_first_and_last_name(rows_key)
             gone = [now.get(table, 0) <= it for it in self._row_bounds[rows_key]]
+            if any(gone) and table_rows.are_renumbered(path, table, self._marks_of(rows_key)):
+                continue
             if gone and all(gone):
                 self._store([rows_key])
             elif any(gone) and is_quiet:
@@ -308,6 +331,11 @@ class Losses:
         last_shrunk_ns = max(shrunk, default=0)
         rows = [min(it.parts)[0] for is_saved, it in reports if is_saved and it.modified_ns > last_shrunk_ns]
         return [min(rows), max(rows)] if rows else []
+
+    def _marks_of(self, rows_key: str) -> set[str]:
+        """Those of the last row that each saved task has added."""
+        saved = (it for is_saved, it in self._records[rows_key].values() if it and is_saved)
+        return {mark for it in saved for _, _, mark in it.parts}
 
     def _partial_loss(self, rows_key: str) -> ResumeError:
         path, _, table = with_root(rows_key.removeprefix(runs.ROWS), self._root).partition("\2")

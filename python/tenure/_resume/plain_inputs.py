@@ -1,8 +1,8 @@
 """A plain task among a name's inputs may be about to clear that name's files. **They are judged after it.**
 
-So `checkpoint` waits for such inputs. A script whose names each have a slow input of their own would then run
-those one by one. Once it has lost some seconds in that way, each name's handle waits in its place, and raises
-if the files have gone meanwhile.
+So `checkpoint` waits for such inputs, but only for some seconds in all. An input may be waiting for the
+script's next line, and names that each have a slow input would run those one by one. Afterwards each name's
+handle waits in its place, and raises if the files have gone meanwhile.
 """
 
 import time
@@ -15,23 +15,22 @@ from tenure._native import Client, ObjectRef
 from tenure._resume.digests import Digest
 from tenure.exceptions import ResumeError
 
-_LEAST_PATIENCE_S = 60.0
 _MOST_LOST_S = 5.0
 
 
 class PlainInputs:
-    def __init__(self, client: Client, longest_launch_s: float) -> None:
-        self._client, self._patience_s = client, max(_LEAST_PATIENCE_S, 2 * longest_launch_s)
+    def __init__(self, client: Client) -> None:
+        self._client = client
         self._waited_s = self._longest_wait_s = 0.0
 
     def become_ready(self, digests: Sequence[ObjectRef[Digest]]) -> bool:
-        """The longest wait is not lost, since the job could not have ended before that input."""
+        """The longest wait that succeeds is not lost, since the job could not have ended any sooner."""
         start, digests = time.monotonic(), list(dict.fromkeys(digests))
-        left_s = self._longest_wait_s + _MOST_LOST_S - self._waited_s
-        patience_s = 0 if left_s <= 0 else self._patience_s if self._longest_wait_s < _MOST_LOST_S else left_s
+        patience_s = max(self._longest_wait_s + _MOST_LOST_S - self._waited_s, 0)
         ready, _ = self._client.wait(digests, len(digests), patience_s, False)
         self._waited_s += (waited_s := time.monotonic() - start)
-        self._longest_wait_s = max(self._longest_wait_s, waited_s)
+        if len(ready) == len(digests):
+            self._longest_wait_s = max(self._longest_wait_s, waited_s)
         return len(ready) == len(digests)
 
 

@@ -112,7 +112,8 @@ _own_classes: dict[int, _Census] = {}
 _next_search, _modules_at_search = 0.0, 0
 
 
-def watch(client: Client) -> None:
+def watch(client: Client, await_processes: Callable[[], None]) -> None:
+    """That runs where Python would join them, which is after the handlers that may stop them."""
     global _client
     _client = client
     register: Callable[..., object] = atexit.register
@@ -121,7 +122,8 @@ def watch(client: Client) -> None:
     def register_wrapped(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
         caller = sys._getframe(1)
         module = str(caller.f_globals.get("__name__"))
-        if module == "multiprocessing.util":  # Its handler would also wait for processes, such as a server.
+        if module == "multiprocessing.util":  # Its handler would wait for processes with no limit.
+            register(await_processes)
             register(_Handler(caller.f_globals["_run_finalizers"], caller), 0)
             register(_Handler(worker_exit.close_process_pools, caller))  # They use what those finalize.
         elif module == "weakref" or not callable(function):

@@ -4,6 +4,7 @@
 **The processes of a task that is cut short die first**, or they would go on beside its next attempt.
 """
 
+import collections
 import contextlib
 import functools
 import os
@@ -30,10 +31,13 @@ Any other may be a server, which has nothing to save and may ignore the end of i
 """
 _first_start: tuple[int | None, int] = None, 0
 """The last turn that has started a process, and when it started its first, in the kernel's ticks."""
+_latest_commands = collections.deque[tuple[int, int | None]](maxlen=64)
+"""Their ids and turns. A finished task may have started some within the same tick."""
 
 
 class Process(NamedTuple):
     pid: int
+    parent: int
     started_ticks: int
 
 
@@ -43,6 +47,7 @@ def watch() -> None:
     @functools.wraps(make)
     def make_and_note(process: subprocess.Popen[Any], /, *args: Any, **kwargs: Any) -> None:
         make(process, *args, **kwargs)
+        _latest_commands.append((process.pid, Worker.turn_of_thread()))
         if process.stdin is not None:
             frames = (it for it, _ in traceback.walk_stack(sys._getframe(1)))
             caller = next(
@@ -76,18 +81,29 @@ def live() -> Iterator[Process]:
             if name.endswith(b"(tenure-keeper"):  # It only shares pages, for the check of state.
                 continue
             if int(process) not in idle and pid in (int(parent), int(group)) and state != b"Z":
-                yield Process(int(process), int(fields[16]))
+                yield Process(int(process), int(parent), int(fields[16]))
 
 
 def kill_those_of_the_task() -> None:
-    """Older ones may be needed by the exit handlers, or may have the rows of finished tasks."""
+    """Older ones and their children may be needed by exit handlers, or have the rows of finished tasks."""
     turn, since = _first_start
     for _ in range(_MOST_ROUNDS_OF_KILLS if turn is not None and turn == Worker.turn_of_thread() else 0):
-        if not (doomed := [it.pid for it in live() if it.started_ticks >= since]):
+        if not (doomed := _started_by(turn, since)):
             return
         for pid in doomed:
             with contextlib.suppress(OSError):
                 os.kill(pid, signal.SIGKILL)
+
+
+def _started_by(turn: int | None, since: int) -> list[int]:
+    """The processes that are not older than the turn's first, and that descend from no older one."""
+    young = {it.pid: it for it in live()}
+    of_others = {pid for pid, its_turn in _latest_commands.copy() if its_turn != turn}
+    spared = {pid for pid, it in young.items() if it.started_ticks < since + (pid in of_others)}
+    while spared:
+        young = {pid: it for pid, it in young.items() if pid not in spared}
+        spared = {pid for pid, it in young.items() if it.parent in spared}
+    return [*young]
 
 
 def sinks() -> set[subprocess.Popen[Any]]:
