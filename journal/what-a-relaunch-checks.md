@@ -12,7 +12,10 @@ To compute a name again is safe only if its writes replace. If they add, as appe
 2. A name's record has all that its tasks used.
 3. A name is judged after its inputs, and the loss of a shared file is stored.
 4. A database goes by each table's highest row id.
-5. A function that wrote a database, and changed only files, is skipped while those stand.
+5. A function that wrote a database, and changed only files, is skipped while those are exactly as it left them.
+6. A grown file or a missing folder does not count against a name that has appended or inserted.
+
+A tester found eight regressions in the first form of these rules. The pages morrow-1 to morrow-8 in `bugs/` say what each has changed.
 
 ## Options
 
@@ -32,14 +35,14 @@ To compute a name again is safe only if its writes replace. If they add, as appe
 | What the script's command reads | Any file | Rejected by reasoning. Running `date` between two names would cost those that share a file. |
 | | The paths that it names | Chosen. |
 | A function that only wrote files | Skip it whenever those stand | Rejected. In the prototype it changed which download two existing tests see. |
-| | Skip it only if one is a database | Chosen. Any other file is usually replaced, so a second call does no harm. |
+| | Skip it if one is a database that this launch has not changed | Built, and undone. It skipped a function that clears a table (morrow-1). |
+| | Skip it only if one is a database, and all are as it left them | Chosen. Any other file is usually replaced, so a second call does no harm. |
 | A function that inserts rows and must be called | Raise before the call | Not built. Row ids also rise for `insert or replace`, and for a function that first deletes its own rows. The manual advises those, so the error would refuse sound jobs. nights-54 stays open for this case. |
 
 ## Counter-examples
 
 These come from reasoning, and none has a test.
 
-- A `chmod` by the script makes a shared array count as rewritten.
 - A script moves the tasks' rows to another table as it ends, and is killed. If its relaunch writes to that database before the names come up, the rows count as lost, and are moved twice.
 - Tasks that write to different tables at the same moment each get a record for both. If one table is then cleared, the launch raises where it could have computed some names again.
 - A module keeps a log open that is not `logging`'s. It now counts among the files of each name that writes to it, so a launch that starts it afresh computes those names again, as resume-55 says of other logs.

@@ -6,7 +6,7 @@
 
 **Cause.** The worker ran its handlers while the processes of the task that was cut short still lived.
 
-**The fix.** It first kills every process that has started since that task started one.
+**The fix.** It first kills every process that has started since that task started one, unless it descends from an older one (morrow-7).
 
 **Still open:** a task that is in native code, such as `os.system`, keeps its worker from beginning, and so runs on for 3 s. `test_a_relaunch_does_not_run_beside_an_old_call_of_system` shows it.
 

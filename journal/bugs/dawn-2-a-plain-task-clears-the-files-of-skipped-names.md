@@ -10,4 +10,4 @@
 
 **Test.** `dawn_2_` in `tests/resuming/test_files_across_ends_and_relaunches.py`.
 
-**Cost.** A relaunch may wait for up to about 5 s more than its slowest such input takes.
+**Cost.** A relaunch may wait for 5 s, and for longer only if such inputs have been ready in time.

@@ -6,6 +6,13 @@
 
 **Cause.** `losses.py` takes each of these for evidence of a loss: a written file that has grown, a folder from `os.mkdir`, any relative path, a new ctime, and a lower row id. The case of the mode also hits runs that 1acf5991 has saved.
 
-**The fix.** None yet.
+**The fix.** Each of these now needs real evidence.
+
+- A file that has only grown, or a folder that has gone, does not count against a name that has appended or inserted.
+- A relative path does not tie a name to its folder if the task wrote that file and removed it.
+- A shared file is not taken as rewritten if its time lies between its tasks' last write and this launch.
+- Each task stores the version of the schema and a checksum of the table's last row. Lower row ids are no loss if the version has changed and all those rows are still there.
 
 **Test.** `a_change_that_loses_nothing` and `a_vacuum_doubles_no_rows` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
+
+**Cost.** A name that appends is back to what 1acf5991 did in two cases: a footer that the script adds in every launch is there twice (dawn-19), and an empty folder that has gone is not made again (dawn-15). To compute it again would double its rows. A task that adds rows opens its database once more. By reasoning, a loss is missed if the schema has changed and older rows equal those that were deleted.

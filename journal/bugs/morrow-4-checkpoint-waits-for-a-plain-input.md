@@ -6,6 +6,8 @@
 
 **Cause.** `PlainInputs.become_ready` gives the first slow input at least 60 s, and not 5 s, before it leaves the check to the handle.
 
-**The fix.** None yet.
+**The fix.** The first wait is bounded by 5 s, like the others. The name's handle then looks at the files once the input is ready.
 
 **Test.** `a_plain_input_may_wait_for_the_scripts_next_line` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
+
+**Cost.** If an input takes over 5 s and then clears the name's files, that launch raises `ResumeError`, and the next one computes the name. An input that waits for the script still waits for 5 s.

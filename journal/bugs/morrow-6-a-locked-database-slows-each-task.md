@@ -6,6 +6,8 @@
 
 **Cause.** `outputs.begin` calls `table_rows.last_rows` on a second connection, which waits out its timeout behind the first.
 
-**The fix.** None yet.
+**The fix.** A worker that could not read a held database does not wait for it at the start of its next task. It still tries, and waits again once it has succeeded.
 
 **Test.** `a_kept_exclusive_connection` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
+
+**Cost.** A task that finds the database locked has no record of its rows, as before.

@@ -6,6 +6,8 @@
 
 **Cause.** `kill_those_of_the_task` kills every process of the group that is younger than the task's first, without asking whose descendant it is.
 
-**The fix.** None yet.
+**The fix.** It spares each process that descends from an older one, and a finished task's command that began within the same tick of the kernel's clock.
 
 **Test.** `spares_the_children_of_a_finished_tasks_command` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
+
+**Cost.** A process whose parent has already exited shows no descent, and is still killed if it is younger than the task's first.

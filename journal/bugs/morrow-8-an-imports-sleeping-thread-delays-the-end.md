@@ -6,6 +6,6 @@
 
 **Cause.** `_Rounds.is_polling` knows only waits for a `Condition`.
 
-**The fix.** None yet.
+**The fix.** None has been built. A thread that sleeps and has written nothing may be sending its rows to a server at a limited rate, or putting them in a buffer. Not to wait for it would lose those rows again (old-2), which is worse than a wait and a warning, so that fix stays.
 
 **Test.** `an_imports_thread_that_only_sleeps` in `tests/resuming/test_sound_scripts_across_relaunches.py`.

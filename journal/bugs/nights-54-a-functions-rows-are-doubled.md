@@ -6,10 +6,10 @@
 
 **Cause.** A function that had written any file was called in every launch.
 
-**The fix.** A function that has written a database, and has changed only files, is skipped while those stand. A database stands if only functions that added to it have touched it in this launch.
+**The fix.** A function that has written a database, and has changed only files, is skipped while those are exactly as it left them. A wider rule gave wrong numbers (morrow-1).
 
-**Still open:** a function that also changes a variable, one that appends to a file or adds to a dataset, and a database that the script or a task has written in this launch. [What a relaunch checks](../what-a-relaunch-checks.md) says why that does not raise.
+**Still open:** a function that also changes a variable, one that appends to a file or adds to a dataset, and a database that anybody has written since, even another function. [What a relaunch checks](../what-a-relaunch-checks.md) says why that does not raise.
 
-**Test.** `test_functions_that_insert_rows_are_skipped_only_while_those_are_there` in `tests/resuming/test_files_of_saved_tasks.py`.
+**Test.** `test_a_function_that_inserts_rows_is_skipped_only_while_its_database_is_as_it_left_it` in `tests/resuming/test_files_of_saved_tasks.py`.
 
 **Cost.** Such a function no longer reads its own inputs again, like any other that is skipped.
