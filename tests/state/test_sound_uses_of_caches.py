@@ -1,5 +1,6 @@
 """Sound pricing programs with caches, each of which must do what a plain loop does."""
 
+import sys
 import textwrap
 
 import pytest
@@ -203,6 +204,7 @@ def test_6_a_miss_with_a_curve_in_its_key_costs_little_more_than_its_hash(run, p
     assert run("print(get(remote(lib.is_cheap).remote()))", lib) == "True"
 
 
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="later versions count only Python's frames")
 @case("annuity(2)", "")
 def test_5_a_scripts_cached_function_recurses_as_deeply_as_in_the_driver(run, part):
     source = f"""
@@ -255,7 +257,6 @@ def test_7_a_local_logger_knows_which_module_has_called_it(run, part):
 
 
 OPEN_CASES = {
-    "test_4_all_tasks_have_one_cached_table_of_shocks[a row without a field]": "hedge-4",
     "test_4_all_tasks_have_one_cached_table_of_shocks[a reset that never runs]": "hedge-4",
     "test_4_all_tasks_have_one_cached_table_of_shocks[a key with an equality]": "hedge-4",
     "test_5_a_scripts_cached_function_recurses_as_deeply_as_in_the_driver[trigger]": "hedge-5",

@@ -45,7 +45,8 @@ def note_seed(generator: object, is_fixed: bool) -> None:
 
 def _is_the_programs() -> bool:
     """Workers repeat an import's or a set-up's seed. A library that sets a state puts an old one back."""
-    frames = [it for it, _ in traceback.walk_stack(sys._getframe())]
+    # With this frame in it, the list would be a cycle that keeps every caller's handles.
+    frames = [it for it, _ in traceback.walk_stack(sys._getframe(1))]
     homes = [str(it.f_globals.get("__name__")) for it in frames]
     if history.is_repeated() or "importlib._bootstrap" in homes:
         return False
