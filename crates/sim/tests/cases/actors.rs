@@ -73,7 +73,7 @@ fn calls_twice() -> Vec<Step> {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_actors() {
-    let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_actors(seed))).collect();
+    let reports: Vec<_> = (0..400).map(|seed| passes(&Plan::with_actors(seed))).collect();
     for what in MUST_BE_SEEN {
         assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
     }
