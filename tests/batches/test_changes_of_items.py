@@ -81,6 +81,21 @@ def test_a_change_inside_a_slow_variable_that_a_later_item_reverses_is_found(run
     )
 
 
+@pytest.mark.xfail(reason="calm-2")
+def test_a_change_of_a_field_that_a_reducer_leaves_out_is_found(script, tmp_path):
+    model = MODEL.replace("return Slow, (self.prec,)", "return Slow, ()")
+    (tmp_path / "model.py").write_text(f"{model}\nSHIFTS = {{2900: 1, 2901: -1}}")
+    source = """
+        import tenure
+        from model import *
+        tenure.init(num_cpus=1)
+        def rare(item):
+            found = SLOW.prec - 28; SLOW.prec += SHIFTS.get(item, 0); return found
+        print(any(tenure.get(tenure.remote(rare).map(range(3000)))))
+    """
+    assert script(source).succeed() == "False\n"
+
+
 def test_an_item_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
     run(
         """

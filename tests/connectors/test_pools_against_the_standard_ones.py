@@ -50,7 +50,9 @@ if KIND == "tenure":
     tenure.init(num_cpus=2)
     Executor = tenure.Executor
 else:
-    Pool, Executor = multiprocessing.get_context("fork").Pool, concurrent.futures.ProcessPoolExecutor
+    import functools
+    fork = multiprocessing.get_context("fork")
+    Pool, Executor = fork.Pool, functools.partial(concurrent.futures.ProcessPoolExecutor, mp_context=fork)
 TOTAL = 0
 
 def work(item, factor=1):

@@ -78,12 +78,12 @@ def test_a_queue_gets_back_an_item_that_a_cancelled_read_has_taken(local):
     async def cancel_at_once():
         read = asyncio.create_task(queue.get_async())
         await asyncio.sleep(0)
-        assert read.cancel()
+        asked.append(read.cancel())  # It is too late if the answer has come before the read's first wait.
         await asyncio.wait([read])
         return [] if read.cancelled() else [read.result()]
 
-    queue = Queue()
-    for _ in range(20):
+    queue, asked = Queue(), []
+    while sum(asked) < 20:
         queue.put_nowait_batch([1, 2])
         assert asyncio.run(cancel_at_once()) + queue.get_nowait_batch(len(queue)) == [1, 2]
 

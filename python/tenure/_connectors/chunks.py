@@ -3,6 +3,7 @@
 As in the standard pool, a chunk's calls are pickled together, and an error ends the chunk.
 """
 
+import collections
 import functools
 import pickle
 from collections.abc import Callable, Sequence
@@ -10,10 +11,11 @@ from multiprocessing.pool import MaybeEncodingError  # type: ignore[attr-defined
 from typing import Any, NamedTuple
 
 from tenure._api import futures
-from tenure._connectors import pool_worker
+from tenure._batches.parts import Failure
+from tenure._connectors import executor_map, pool_worker
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Call, Calls
+from tenure._connectors.pool import Call, Calls, as_raised
 from tenure._native import pickle_built_in
 from tenure.exceptions import TenureError
 
@@ -70,8 +72,12 @@ def pack(executor: Executor, function: Function, calls: Calls, is_next: bool) ->
 class Stream:
     """One function for chunks of items that come later. Each call has the state that the caller has now."""
 
-    def __init__(self, executor: Executor, function: Function, *, may_wait_for_objects: bool) -> None:
+    def __init__(
+        self, executor: Executor, function: Function, *, are_plain: bool, may_wait_for_objects: bool
+    ) -> None:
+        """`are_plain` says that the items are numbers, text, or private arrays of those."""
         self._executor, self._function, self._earlier = executor, function, None
+        self._dump: Callable[[Any], bytes | None] = pickle.dumps if are_plain else pickle_built_in
         self._first: Call | Exception
         try:
             executor._check_session()
@@ -85,7 +91,7 @@ class Stream:
         """Other values than built-in ones may share objects with the function, so they go in one pickle."""
         if isinstance(first := self._first, Exception):
             return first
-        if (pickled := pickle_built_in(list(items))) is not None:
+        if (pickled := self._dump(list(items))) is not None:
             return Packed(first, len(items), pickled)
         try:
             self._executor._check_session()
@@ -95,6 +101,63 @@ class Stream:
         except Exception as error:
             return error
         return Packed(call, len(items))
+
+
+class Singles(executor_map.Map):
+    """The chunks of a `map` that have one call each. Quick ones share a task, as those of an executor do."""
+
+    def __init__(
+        self, executor: Executor, function: Function, settle: Callable[[int, list[Any] | BaseException], None]
+    ) -> None:
+        """`settle` is given the index of each chunk, and its values or its error."""
+        super().__init__(executor, function, 1)
+        self._function, self._settle = functools.partial(_call_and_detach, function), settle
+        self._blocks = collections.deque[tuple[Call | Exception, range]]()
+
+    def feed(self) -> None:
+        """Until now the calls that `submit` has packed have waited for the pool's earlier jobs."""
+        while self._blocks:
+            block, span = self._blocks.popleft()
+            try:
+                if isinstance(block, Exception):
+                    raise block
+                self.executor._enqueue(self.entry(block, span.start, span))
+            except Exception as error:
+                self._fail(span, error)
+
+    def entry(self, block: Call, first: int, span: range) -> Any:
+        entry = super().entry(block, first, span)
+        self._futures.pop(span.start).add_done_callback(self._on_done)
+        return entry
+
+    def _enqueue(self, block: Call | Exception, length: int) -> None:
+        if isinstance(block, Call):
+            is_next = not self._blocks and not self.executor._has_work()
+            block.hold(is_next)
+        self._blocks.append((block, range(self._length, self._length + length)))
+        self._length += length
+
+    def _on_done(self, calls: Any) -> None:
+        if calls.cancelled():
+            return
+        if (error := calls.exception()) is not None:
+            return self._fail(calls.span, error)
+        for index, value in zip(calls.span, calls.result(), strict=False):
+            self._settle(index, as_raised(value.error()) if type(value) is Failure else [value])
+
+    def _fail(self, span: range, error: BaseException) -> None:
+        for index in span:
+            self._settle(index, error)
+
+
+def _call_and_detach(function: Function, *args: object) -> object:
+    value = function(*args)
+    try:
+        return pool_worker.detached(value)
+    except TenureError:
+        raise
+    except Exception as error:
+        raise MaybeEncodingError(error, value) from error
 
 
 def spread(function: Function, args: Any) -> object:

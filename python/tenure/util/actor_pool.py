@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from tenure._actors.handles import ActorHandle
 from tenure._api.results import get, wait
 from tenure._native import ObjectRef
 from tenure.exceptions import ActorDiedError, TaskError
@@ -157,7 +158,7 @@ class ActorPool:
         try:
             return get(handles)
         except ActorDiedError as error:
-            has_died = not isinstance(error, TaskError)  # Otherwise the method has passed on another's death.
+            has_died = _is_death_of(self._running.get(call), error)
             raise
         finally:
             with self._lock:
@@ -213,3 +214,10 @@ class ActorPool:
                 batch.errors.append(error)
             else:
                 self._running[call] = self._idle.pop()
+
+
+def _is_death_of(actor: object, error: ActorDiedError) -> bool:
+    """A call also fails with another actor's death, if an argument has that or the method passes it on."""
+    if isinstance(error, TaskError) or not isinstance(actor, ActorHandle):
+        return False
+    return f"({actor._tenure_life.hex()})" in str(error).partition("\n")[0]

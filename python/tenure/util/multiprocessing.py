@@ -6,6 +6,7 @@ thread feeds the calls in their order, and another delivers all the results.
 
 import collections
 import functools
+import io
 import logging
 import sys
 import threading
@@ -41,6 +42,8 @@ _COLLECTIONS = (
     tuple,
     *map(type, ({}.keys(), {}.values(), {}.items())),
 )
+_SOURCES_OF_ATOMS = io.BufferedReader, io.TextIOWrapper, type(iter(range(0)))
+"""Their items have no code, which might use the script's variables."""
 
 
 class _Function(NamedTuple):
@@ -56,7 +59,7 @@ class _Job(NamedTuple):
     """One call of a pool's method."""
 
     result: Any
-    chunks: Iterator[chunks.Packed | Exception]
+    chunks: Iterator[chunks.Packed | Exception] | chunks.Singles
     function: _Function | None
 
 
@@ -101,6 +104,23 @@ class _Workers(Executor):
         if result is not None:
             self.add(_Job(result, _draining(packed), labelled), is_at_hand=True)
 
+    def can_group(self, count: int) -> bool:
+        """Whether so many chunks of one call each may share tasks, and would gain by it."""
+        is_sound = self._client.is_open and self._broken is None
+        return is_sound and count > 4 * self._max_workers and not self._has_limits_for_each_call()
+
+    def add_singles(self, result: Any, function: Callable[..., Any], rows: list[tuple[Any, ...]]) -> None:
+        def settle(index: int, outcome: list[Any] | BaseException) -> None:
+            entry = not isinstance(outcome, BaseException), outcome
+            self._deliveries.put(functools.partial(self._set, result, result._set, index, entry))
+
+        try:
+            (singles := chunks.Singles(self, function, settle)).submit(rows)
+        except BaseException:  # As in `put`.
+            del self.results[result._job]
+            raise
+        self.add(_Job(result, singles, None), is_at_hand=True)
+
     def is_idle(self, waiting_count: int = 0) -> bool:
         return not self._jobs and waiting_count < self._max_workers
 
@@ -142,6 +162,8 @@ class _Workers(Executor):
 
     def _feed(self, job: _Job) -> None:
         """An `imap` reads only a few chunks ahead of the workers, since its items may be endless."""
+        if isinstance(job.chunks, chunks.Singles):
+            return job.chunks.feed()
         is_imap = isinstance(job.result, IMapIterator)
         room, count = threading.Semaphore(2 * self._max_workers if is_imap else sys.maxsize), 0
         for count, packed in enumerate(job.chunks, 1):
@@ -340,8 +362,16 @@ class Pool(_standard.Pool):
         self, func: Any, iterable: Any, mapper: object, chunksize: int | None, *callbacks: Callback
     ) -> Any:
         _check_chunksize(1 if chunksize is None else chunksize)
-        labelled = self._workers.label(func)
-        return self._map_async(labelled, iterable, mapper, chunksize, *map(_logging_errors, callbacks))
+        self._check_running()
+        labelled, items = self._workers.label(func), [*iterable]  # A frame's length is not its items' count.
+        callbacks = (*map(_logging_errors, callbacks),)
+        if chunksize == 1 and self._workers.can_group(len(items)):
+            is_spread = mapper is _internals.starmapstar
+            if not is_spread or all(type(it) in (list, tuple) for it in items):
+                result = _internals.MapResult(self, 1, len(items), *callbacks)
+                self._workers.add_singles(result, func, [tuple(it) if is_spread else (it,) for it in items])
+                return result
+        return self._map_async(labelled, items, mapper, chunksize, *callbacks)
 
     def _imap(self, kind: Any, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: int) -> Any:
         """A collection is copied at once. Any other iterable is read while the earlier calls run."""
@@ -349,7 +379,9 @@ class Pool(_standard.Pool):
         _check_chunksize(chunksize)
         workers, plain = self._workers, _plain_copy(iterable)
         is_at_hand = plain is not None or isinstance(iterable, _COLLECTIONS)
-        stream = chunks.Stream(workers, func, may_wait_for_objects=not is_at_hand)
+        are_plain = plain is not None or type(iterable) in _SOURCES_OF_ATOMS
+        may_wait = not is_at_hand and not are_plain
+        stream = chunks.Stream(workers, func, are_plain=are_plain, may_wait_for_objects=may_wait)
         if plain is None and is_at_hand:
             packed = _draining(collections.deque(_pack_each(stream, iterable, chunksize, is_next=False)))
         else:

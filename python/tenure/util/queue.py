@@ -17,19 +17,13 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 from tenure._actors import kill
-from tenure._api import results
+from tenure._api import passing_errors, results
 from tenure._decorator import remote
 from tenure._inspection import reach
 from tenure._native import ObjectRef, unpickle
 from tenure._script_globals import arguments
 from tenure._values import private_memory
-from tenure.exceptions import (
-    ActorDiedError,
-    ActorUnavailableError,
-    ObjectStoreFullError,
-    StateError,
-    TenureError,
-)
+from tenure.exceptions import ActorDiedError, ActorUnavailableError, StateError, TenureError
 
 T = TypeVar("T")
 
@@ -53,8 +47,10 @@ class Queue(Generic[T]):
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
         # Readers that wait must not take every place, or no writer could reach them.
-        # A driver would withdraw a call with no retries while the actor's node is silent.
-        options = {"max_concurrency": 1_000_000, "max_task_retries": -1, **(actor_options or {})}
+        options = {"max_concurrency": 1_000_000, **(actor_options or {})}
+        # A driver would withdraw a call with no retries while the actor's node is silent. But a retry after
+        # a restart would hide that the items are gone.
+        options.setdefault("max_task_retries", 0 if options.get("max_restarts") else -1)
         self.maxsize = maxsize
         self.actor: Any = remote(_Items).options(**options).remote(maxsize)
 
@@ -130,7 +126,7 @@ class Queue(Generic[T]):
         except (Empty, ActorDiedError, GeneratorExit):
             raise
         except BaseException:
-            self._tell(self.actor.withdraw, ticket)
+            self._tell(self.actor.withdraw.options(max_task_retries=-1), ticket)
             raise
 
     def _open(self, answer: list[Any] | None, ticket: bytes) -> list[T]:
@@ -142,7 +138,7 @@ class Queue(Generic[T]):
             for item in answer:
                 items.append(item.open() if type(item) is _Packed else item)
         except Exception as error:
-            if not isinstance(error, MemoryError | ObjectStoreFullError):  # Those are the reader's troubles.
+            if len(items) < len(answer) and not passing_errors.is_the_readers(error):
                 self._tell(self.actor.reject, ticket, len(items), isinstance(error, StateError))
             raise
         if items:
@@ -195,7 +191,7 @@ def _unless_pending() -> Iterator[None]:
     try:
         yield
     except ActorUnavailableError as error:
-        if "still pending" not in str(error):
+        if not passing_errors.is_provisional(error):
             raise
 
 

@@ -3,6 +3,7 @@
 Nothing says which variables those items' code will use. So every variable that the script's functions and
 classes mention is pickled at once, and is sent only if a call needs it. A large one is only watched, since
 it is often just the source of the items, and a call that needs it raises if it has changed in place.
+So is one that the job's own reducers would pickle, since those may change an object that no call uses.
 """
 
 import contextlib
@@ -19,7 +20,7 @@ from tenure._inspection.digests import libraries
 from tenure._interpreter.bytecode import names_in
 from tenure._interpreter.main_module import script_globals
 from tenure._native import is_smaller_than
-from tenure._values.watch import Watch
+from tenure._values.watch import Watch, _has_hooks
 from tenure.exceptions import StateError
 
 Key = tuple[int, str]
@@ -37,26 +38,27 @@ class EarlierVariables:
         for holder, name, value in _mentioned_variables():
             if (key := (id(holder), name)) in self._pieces or is_local(holder, name):
                 continue
-            if script.has_piece_for(key, value) or _is_small(value):
+            if script.has_piece_for(key, value) or (_is_small(value) and not _with_own_reducers(value)):
                 with contextlib.suppress(Exception):  # A script has much that no call could carry.
                     script.recipe_for(holder)
                     self._pieces[key] = script.piece_for(holder, name, value)
                 continue
             known, watch = (last._large if last else {}).get(key, (None, None))
             if watch is None or known is not value or watch.has_changed():
-                (watch := Watch()).begin(value)
+                watch = _watch(value)
             self._large[key] = value, watch
 
     def piece_for(self, holder: object, name: str, value: object) -> tuple[Piece, int]:
-        """As `Script.piece_for`. It raises `StateError` for a large variable that has changed in place."""
+        """As `Script.piece_for`. It raises `StateError` for a watched variable that has changed in place."""
         if (key := (id(holder), name)) not in self._pieces:
             if key not in self._large:
                 return self._script.piece_for(holder, name, value)
             value, watch = self._large[key]
             if watch.has_changed():
                 raise StateError._about(
-                    f"{name} has changed since imap was called, and its items' code uses it. It was too "
-                    "large to copy in advance. Pass the items as a list, or use map_async.",
+                    f"{name} has changed since imap was called, and its items' code uses it. It was not "
+                    "copied in advance, since it is large or has its own way to be pickled. Pass the items "
+                    "as a list, or use map_async.",
                     name,
                 )
             self._pieces[key] = self._script.piece_for(holder, name, value)
@@ -71,6 +73,45 @@ class EarlierVariables:
 
 def _has_any_change(piece: Piece) -> bool:
     return not piece.is_constant and (piece.has_changed() or any(map(_has_any_change, piece.needs.values())))
+
+
+def _with_own_reducers(value: object) -> list[object]:
+    """Those of its objects whose pickling runs the job's code."""
+    objects = reach.objects_in([value]).values()
+    kinds = {it for it in set(map(type, objects)) if _has_own_reducer(it)}
+    return [it for it in objects if type(it) in kinds] if kinds else []
+
+
+def _has_own_reducer(kind: type) -> bool:
+    names = reach.PICKLING_METHODS - {"__setstate__"}
+    is_own = any(reach.is_jobs(it) and not names.isdisjoint(vars(it)) for it in kind.__mro__)
+    return is_own and not reach.is_code(kind) and _has_hooks(kind)
+
+
+def _watch(value: object) -> Watch:
+    """It runs none of the job's reducers, but watches the attributes of the objects that have those."""
+    watch, reduced = Watch(), _with_own_reducers(value)
+    for it in reduced:
+        watch.add_attributes(it)
+    watch.begin(value, apart_from=reduced)
+    parts = reach.parts_of(*reduced)
+    tables = [it for it in parts if type(it) is dict]
+    for it in tables:
+        watch.add_shallow(it)
+    others = [it for it in parts if type(it) is not dict]
+    _watch_what_can_be_pickled(watch, others + reach.parts_of(*tables), reduced)
+    return watch
+
+
+def _watch_what_can_be_pickled(watch: Watch, parts: list[object], reduced: list[object]) -> None:
+    """A reducer is often there to leave out a lock or a connection, which would always seem changed."""
+    by_type = dict[type, list[object]]()
+    for it in parts:
+        by_type.setdefault(type(it), []).append(it)
+    for alike in by_type.values():
+        (own := Watch()).begin(*alike, apart_from=reduced)
+        if not own.has_changed():
+            watch.add_probe(own.has_changed)
 
 
 def _is_small(value: object) -> bool:
