@@ -10,7 +10,7 @@ The earlier value had not been kept.
 
 ## Fix
 
-It is kept now, as for [ray-83](ray-83-imap-sees-a-later-global.md). What is left is a variable of over 20,000 objects or 1 MiB that only the items' code uses, and that changes in place before any item has needed it. To copy those would copy the whole source of most iterators.
+It is kept now, as for [ray-83](ray-83-imap-sees-a-later-global.md). What is left is a variable of over 20,000 objects or 1 MiB that only the items' code uses, and that changes in place before any item has needed it. To copy those would copy the whole source of most iterators. Since [ripple-7](ripple-7-imap-pickles-what-its-iterator-uses.md), a variable that the job's own reducers would pickle counts as large too.
 
 ## Tests
 
