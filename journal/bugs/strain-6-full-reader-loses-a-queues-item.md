@@ -10,7 +10,7 @@ A tester of limits found it. The store and disk of a `Queue`'s reader are full. 
 
 ## Fix
 
-None has been built yet.
+The actor keeps an item until its reader confirms it, and puts it back if the read fails. That came with c552332a, and costs each read one more call.
 
 ## Test
 

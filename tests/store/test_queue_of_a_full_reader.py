@@ -1,4 +1,4 @@
-"""A queue's reader has no room for an item. It belongs in `tests/store/`."""
+"""A queue's reader has no room for an item."""
 
 import contextlib
 import os
@@ -15,9 +15,6 @@ from tenure.exceptions import ObjectStoreFullError
 from tenure.util.queue import Queue
 
 pytestmark = REPRODUCTION
-
-OPEN_CASES = {"test_a_queue_keeps_an_item_for_which_its_reader_had_no_room[full]": "strain-6"}
-EXPECTED_ERRORS = {"test_a_queue_keeps_an_item_for_which_its_reader_had_no_room": "the reader has got"}
 
 
 def produce(queue):
