@@ -9,6 +9,7 @@
 //! A killed task then [waits for room](Shortage::holds_back), or it would use up its retries against the same neighbours.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Runner;
@@ -33,10 +34,16 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A task that never fits thus gets its `OutOfMemoryError` after this long for each retry.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
+/// How many functions a node remembers as hogs.
+const HOGS_KEPT: usize = 64;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shortage {
     asked_to_exit: Map<ProcessId, Time>,
     limits: Vec<Limit>,
+    /// The functions whose tasks had to be killed in the last step, the latest first. Their neighbours do not go before them
+    /// again, or each of their tries would cost those a retry.
+    hogs: VecDeque<(JobId, FunctionId)>,
 }
 
 /// No more tasks of a function run at once than were left when one was killed.
@@ -44,7 +51,7 @@ pub(super) struct Shortage {
 struct Limit {
     function: (JobId, FunctionId),
     most: usize,
-    /// The attempt that was to blame, if that is of another function. The limit ends with it.
+    /// The attempt that was to blame, if that is of another function and no smaller than the victim. The limit ends with it.
     culprit: Option<SlotId>,
     until: Time,
 }
@@ -62,6 +69,12 @@ struct Suspect<'a> {
 impl Shortage {
     pub fn is_on(&self) -> bool {
         !self.limits.is_empty()
+    }
+
+    fn note_hog(&mut self, function: (JobId, FunctionId)) {
+        self.hogs.retain(|&it| it != function);
+        self.hogs.push_front(function);
+        self.hogs.truncate(HOGS_KEPT);
     }
 
     pub fn holds_back(&self, template: &Template, slots: &Slots, pool: &Pool) -> bool {
@@ -114,7 +127,9 @@ impl Runner {
         let highest =
             suspects.iter().filter(|it| it.worker.running().is_some()).map(|it| it.precedence).max();
         let highest = highest.unwrap_or_default();
-        let victim = self.task_to_kill(&suspects, blamed, highest, &owns_nothing).unwrap_or(blamed);
+        let task = self.task_to_kill(&suspects, blamed, highest, &owns_nothing);
+        let hog = self.task_function(blamed).filter(|_| task.is_none());
+        let victim = task.unwrap_or(blamed);
         let is_evicted =
             self.evictable(highest, &owns_nothing).iter().any(|(it, _)| it.id == victim.worker.id);
         let reason = if is_evicted { KillReason::Evicted } else { KillReason::OutOfMemory };
@@ -122,6 +137,9 @@ impl Runner {
         if let Some(limit) = self.limit_after(victim, blamed, &suspects, cx.now) {
             self.pool.shortage.limits.retain(|it| it.function != limit.function);
             self.pool.shortage.limits.push(limit);
+        }
+        if let Some(function) = hog {
+            self.pool.shortage.note_hog(function);
         }
     }
 
@@ -155,6 +173,10 @@ impl Runner {
         Some(Suspect { worker, bytes, excess: bytes.saturating_sub(declared), precedence })
     }
 
+    fn task_function(&self, suspect: Suspect) -> Option<(JobId, FunctionId)> {
+        function_of(suspect.worker, &self.slots).filter(|_| !suspect.worker.is_actor)
+    }
+
     /// A borrowed handle that it has pickled may have no other hold.
     fn may_ask_to_exit(&self, worker: &Worker) -> bool {
         worker.state == State::Idle
@@ -184,11 +206,16 @@ impl Runner {
         // What a task has declared is its own, unless a higher priority needs it.
         let spare = |it: &Suspect| if it.precedence < highest { it.bytes } else { it.excess };
         let tasks = suspects.iter().filter(may_go);
-        let worthwhile = tasks.clone().filter(|it| spare(it) >= blamed.excess / WORTH_ENDING);
+        let is_hog = self.task_function(blamed).is_some_and(|it| self.pool.shortage.hogs.contains(&it));
+        let worthwhile = tasks.clone().filter(|it| {
+            spare(it) >= blamed.excess / WORTH_ENDING
+                && (!is_hog || it.worker.id == blamed.worker.id || it.precedence < blamed.precedence)
+        });
         let chosen = worthwhile.min_by_key(|it| (it.precedence, Reverse((it.excess, it.bytes))));
-        let are_worthwhile_together = || tasks.clone().map(spare).sum::<u64>() >= blamed.excess;
+        // Declared bytes count here, since a worker that has declared nothing is to blame however small it is.
+        let are_worthwhile_together = || total_bytes(tasks.clone()) >= blamed.excess;
         chosen
-            .or_else(|| tasks.clone().max_by_key(|it| spare(it)).filter(|_| are_worthwhile_together()))
+            .or_else(|| tasks.clone().max_by_key(|it| it.bytes).filter(|_| are_worthwhile_together()))
             .copied()
     }
 
@@ -200,12 +227,13 @@ impl Runner {
         suspects: &[Suspect],
         now: Time,
     ) -> Option<Limit> {
-        let function = function_of(victim.worker, &self.slots).filter(|_| !victim.worker.is_actor)?;
+        let function = self.task_function(victim)?;
         let siblings = suspects.iter().filter(|it| {
             it.worker.id != victim.worker.id && function_of(it.worker, &self.slots) == Some(function)
         });
-        let culprit =
-            blamed.worker.attempt().filter(|_| function_of(blamed.worker, &self.slots) != Some(function));
+        let culprit = blamed.worker.attempt().filter(|_| {
+            function_of(blamed.worker, &self.slots) != Some(function) && blamed.bytes >= victim.bytes
+        });
         // The limit outlasts these, since the function's next tasks are likely to be as large.
         let has_large_siblings = siblings.clone().any(|it| it.bytes >= victim.bytes / WORTH_ENDING);
         let limit = Limit { function, most: siblings.count(), culprit, until: now + LONGEST_WAIT };
