@@ -39,3 +39,16 @@ These are microseconds for each call of a function that does nothing, in a pool 
 | `imap` in chunks of 100 | 3.7, 4.0, 3.5 | 5.6, 6.4, 6.0 |
 | `imap` over an iterator of objects | 638, 505, 520 | 709, 755, 730 |
 | A whole `imap` of 20 items from a global list of two million | 7,771, 8,284, 7,771 | 11,522, 13,353, 11,609 |
+
+## The regressions that followed
+
+A tester found eleven regressions, ripple-1 to ripple-11, and each has a page in `bugs/`. These are milliseconds before and after their fixes, in a pool of two on three cores. The runs were alternate, and the first pair ran beside tests.
+
+| | Before | After |
+|---|---|---|
+| `map` of 3,000 items with a `chunksize` of 1 | 7,998, 2,646, 2,219 | 343, 44, 47 |
+| `map` of 200,000 items | 3,019, 508, 626 | 2,897, 626, 470 |
+| `imap` over an array of 500 | 1,988, 547, 495 | 744, 441, 452 |
+| `imap` over a generator, beside a global list that has grown to 500,000 rows | 2,027, 403, 422 | 739, 581, 600 |
+
+The last case is what is left of ripple-8. The fix of ripple-7 has made it about 40% slower, since the list is also searched for objects with the job's own reducers.
