@@ -115,8 +115,9 @@ def _written_files() -> set[_Stamp]:
     for descriptor, inode, size, modified_ns in files:
         with contextlib.suppress(OSError):  # It has been closed.
             if inode not in of_output and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
-                is_memory = os.readlink(f"/proc/self/fd/{descriptor}").startswith(("/memfd:", "/dev/"))
-                found |= set() if is_memory else {(inode, size, modified_ns)}
+                path = os.readlink(f"/proc/self/fd/{descriptor}").removesuffix(" (deleted)")
+                if not path.startswith(("/memfd:", "/dev/")) and not path.endswith("/tenure.spill"):
+                    found.add((inode, size, modified_ns))
     return found
 
 
