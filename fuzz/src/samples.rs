@@ -173,7 +173,10 @@ fn segments(batch: &[u8]) -> Vec<u8> {
     let (start, end) = batch.split_at(batch.len() / 2);
     let segment = |number, ends_batch, payload| {
         framed(
-            &control::Header { ack: number, segment: Some(control::Segment { number, ends_batch }) },
+            &control::Header {
+                ack: number,
+                segment: Some(control::Segment { number, ends_batch, class: control::Class::Ordinary }),
+            },
             payload,
         )
     };
@@ -204,6 +207,7 @@ fn messages() -> Vec<Message> {
         ran_us: 9,
         build_us: 3,
         took_us: Some(9),
+        variation: Default::default(),
     };
     vec![
         Message::Hold(vec![RESULT; 2]),
@@ -265,7 +269,13 @@ fn requests() -> Vec<Request> {
         Request::Define(template),
         Request::Submit(call, Caller::Task),
         Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
-        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true, ran_us: 70, build_us: 0 }),
+        Request::Done(Ending::Returned {
+            outputs: vec![value],
+            loaded_names: true,
+            ran_us: 70,
+            build_us: 0,
+            variation: Default::default(),
+        }),
     ]
 }
 

@@ -2,14 +2,14 @@
 #![no_main]
 
 use tenure_fuzz::frames;
-use tenure_link::control::{Ledger, batch};
+use tenure_link::control::{Class, Ledger, batch};
 use tenure_link::frame;
 
 libfuzzer_sys::fuzz_target!(|stream: &[u8]| {
     let mut ledger = Ledger::default();
     for body in frames(stream) {
         // So that there is something to acknowledge.
-        ledger.push(b"batch"[..].into());
+        ledger.push(Class::Ordinary, b"batch"[..].into());
         ledger.next_segment();
         let Ok((header, payload)) = frame::decode(body) else { continue };
         let before = ledger.bare_ack();

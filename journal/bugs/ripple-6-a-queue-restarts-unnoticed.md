@@ -17,3 +17,5 @@ A queue with `max_restarts` has no retries unless its options ask for them, so a
 ## Test
 
 `a_waiting_writer_learns_that_the_items_are_gone`, in `tests/ray_core/test_queues_and_actor_pools_beside_errors.py`.
+
+The fix of tape-5 was later undone, so no queue has retries unless its options ask for them.

@@ -16,7 +16,8 @@ A driver withdraws a call that it has been unable to send for 8 s. `_unless_pend
 
 ## Fix
 
-The queue's actor has `max_task_retries=-1`, so a driver withdraws none of its calls. A read that is tried again gets the same items.
+It is open. Giving the queue's actor `max_task_retries=-1` mended it, and was undone. A task that waited in `get` then gave its own readers no provisional error, which `both_of_two_equal_calls_are_answered` showed. With `max_restarts` the retries also hid the loss of the items (ripple-6).
+A driver could instead make a withdrawn call again, since that call has not run. That has not been tried.
 
 ## Test
 

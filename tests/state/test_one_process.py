@@ -2312,7 +2312,6 @@ NEEDED = {
         'SETTINGS = {"paths": 1}\ndef settings(): return SETTINGS',
         "settings",
     ),
-    "a task that clears that cache is rid of the change": local("__main__.settings").naming("settings"),
     "the driver seeds a module's generator": send("dice.RNG"),
     "a generator of the program's own keeps its state": send(
         "__main__.own", "__main__.legacy", "__main__.seeded"

@@ -48,9 +48,6 @@ class Queue(Generic[T]):
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
         # Readers that wait must not take every place, or no writer could reach them.
         options = {"max_concurrency": 1_000_000, **(actor_options or {})}
-        # A driver would withdraw a call with no retries while the actor's node is silent. But a retry after
-        # a restart would hide that the items are gone.
-        options.setdefault("max_task_retries", 0 if options.get("max_restarts") else -1)
         self.maxsize = maxsize
         self.actor: Any = remote(_Items).options(**options).remote(maxsize)
 

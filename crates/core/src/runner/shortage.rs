@@ -143,8 +143,8 @@ impl Runner {
         }
     }
 
-    pub fn awaits_memory(&self) -> bool {
-        self.pool.shortage.is_on()
+    pub fn jobs_awaiting_memory(&self) -> impl Iterator<Item = JobId> {
+        self.pool.shortage.limits.iter().map(|limit| limit.function.0)
     }
 
     /// Call it on every tick.

@@ -44,6 +44,8 @@ pub(super) struct Run {
     pub has_failed: bool,
     /// When one of its reads first failed for a reason that may pass.
     pub misled_at: Option<Time>,
+    /// A `wait` of its has returned a handle whose owner may have been taken for lost.
+    pub has_waited_for_lost_owner: bool,
     pub is_confined: bool,
     pub is_backup: bool,
     /// It is confined, but its owner freed its descendants when every other run had ended and none had won. It then stands for an ordinary one.
@@ -64,6 +66,7 @@ impl Run {
             ended: None,
             has_failed: false,
             misled_at: None,
+            has_waited_for_lost_owner: false,
             is_confined: confinement.is_some(),
             is_backup: confinement.is_some_and(|it| !it.may_create_files),
             has_outlasted_rivals: false,

@@ -11,7 +11,6 @@ use tenure_core::{NodeId, OwnerId};
 use super::attempts::Run;
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
-use crate::plan::Step;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -45,6 +44,11 @@ fn is_unbeaten_rebuild((call, number): Link) -> bool {
     let runs = &call.attempts.borrow().runs;
     let mut heard = runs.iter().filter(|run| run.was_heard);
     heard.clone().any(|run| !run.has_failed) && heard.all(|run| run.heard_at < runs[number].sent)
+}
+
+/// Whether the run has been shown a failure that may pass, or a `wait` of its has returned a handle whose owner seemed lost.
+fn may_be_misled(link: Link) -> bool {
+    run_of(link).misled_at.is_some() || run_of(link).has_waited_for_lost_owner
 }
 
 pub(super) fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
@@ -135,23 +139,10 @@ impl Oracle {
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
     pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        let cannot_count = |link| self.may_be_misled(link, env) || may_have_lost(link);
+        let cannot_count = |link| may_be_misled(link) || was_beaten_so_far(link);
         self.may_be_void(call, worker)
             || latest_on(call, worker).is_some_and(cannot_count)
             || self.may_have_lost_ancestor(call, env)
-    }
-
-    /// Whether the run has been shown a failure that may pass, or a `wait` of its may have taken a silent owner for lost.
-    fn may_be_misled(&self, link: Link, env: &Env) -> bool {
-        let (run, steps) = (run_of(link), &link.0.task.steps);
-        let waits = steps.iter().any(|step| matches!(step, Step::Wait { .. } | Step::Poll { .. }));
-        let may_be_presumed_lost = |owner: OwnerId| {
-            self.history.stopped.contains_key(&owner.node)
-                || self.may_give_up(run.worker, owner, env)
-                || self.may_seem_outlawed(owner, run.worker, env)
-        };
-        let mut owners = self.holds.ever_by(run.worker).map(|(result, _)| result.owner);
-        run.misled_at.is_some() || (waits && owners.any(may_be_presumed_lost))
     }
 
     /// A follower's attempt does not count if its leader's does not.
@@ -177,7 +168,7 @@ impl Oracle {
                 );
             let may_be_discarded = run.has_finished && may_be_lost && !self.has_counted(ancestor, number);
             is_stopped
-                || self.may_be_misled((ancestor, number), env)
+                || may_be_misled((ancestor, number))
                 || was_beaten_so_far((ancestor, number))
                 || run.is_confined
                     && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))

@@ -20,6 +20,11 @@ impl Oracle {
             || self.may_seem_outlawed(owner, reader, env)
             || self.may_seem_suspended(owner, reader, env)
             || self.may_give_up(reader, owner, env);
+        if let Some(call) = self.running.get(&reader).and_then(|&it| self.call_of(it))
+            && let Some(run) = call.attempts.borrow_mut().last_run_on(reader)
+        {
+            run.has_waited_for_lost_owner |= has_lost_owner;
+        }
         // A twin is ready once its original has ended, and its own first run may be a rebuild.
         let has_ended =
             |it: &Rc<Call>| it.attempts.borrow().runs.iter().any(|run| run.has_finished || run.has_failed);
