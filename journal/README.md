@@ -7,7 +7,9 @@ A page describes the code as it was when the page was written, and [the manual](
 
 | Page | Decision or finding |
 |---|---|
-| [progress](progress.md) | Where 0.3.0 stands: the open rows, each goal beside its figure, and every check. |
+| [progress](progress.md) | Where the project stands: what is fixed, what is open, and every check. |
+| [progress-to-0.3](progress-to-0.3.md) | Where 0.3.0 stood, with each goal beside its figure. |
+| [second-reading-of-the-fixes](second-reading-of-the-fixes.md) | A verdict on each check that the fixes after 0.3.0 changed. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
 | Earlier progress, in order: [c2763174](progress-to-c2763174.md), [0.2.0](progress-to-0.2.md), the [first](progress-first-landing.md), [second](progress-second-landing.md) and [third](progress-third-stage.md) stages of fixes, [b2aa64cc](progress-to-b2aa64cc.md), [the redesigns](progress-of-the-redesigns.md), [their testers](progress-of-the-testers.md) and [the speed work](progress-of-the-speed-work.md) | What had landed, what was checked, and what was left at each point. |
