@@ -58,4 +58,3 @@ def test_as_completed_goes_on_after_a_provisional_error(cluster, pair, pause_s):
 
 
 OPEN_CASES = {"test_a_queues_put_waits_for_a_silent_node[16]": "tape-5"}
-EXPECTED_ERRORS = {"test_a_queues_put_waits_for_a_silent_node": "ActorUnavailableError"}
