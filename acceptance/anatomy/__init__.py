@@ -5,5 +5,6 @@
     python -m anatomy.report job.json d.npz m*.npz
 
 A recorder writes its file when its commands have ended, or when it gets SIGTERM.
+On SIGUSR1 it freezes its commands and all their descendants, writes its file, and waits to be killed.
 The machines' clocks must agree.
 """

@@ -67,9 +67,9 @@ def warm_up() -> int:
 
 
 @tenure.remote(num_cpus=0, max_retries=0)
-def kill_machine_at(when: float) -> None:
+def strike_machine_at(when: float, is_silent: bool) -> None:
     time.sleep(max(0, when - time.time()))
-    recorder().terminate()
+    recorder().send_signal(signal.SIGUSR1 if is_silent else signal.SIGTERM)
 
 
 def nodes_with(cpus: int, patience_s: float) -> dict[str, int]:
@@ -105,6 +105,7 @@ def main() -> None:
     parser.add_argument("--task-ms", type=float, default=2)
     parser.add_argument("--largest-mib", type=int, default=200)
     parser.add_argument("--lost", type=float, default=0.05, help="the share of the machines to kill")
+    parser.add_argument("--silent", action="store_true", help="freeze them, so that no connection closes")
     options = parser.parse_args()
     plan = [options.seed, int(200 * options.cpus * options.scale), options.task_ms, options.largest_mib << 20]
     night = risk.plan(*plan)
@@ -123,10 +124,8 @@ def main() -> None:
     victims = list(machines.values())[: round(options.lost * len(machines))]
     job["begin"] = time.time() + NOTICE_S
     job["fault"] = job["begin"] + risk.task_count(night) * options.task_ms / 1000 / sum(nodes.values()) / 2
-    strikes = [on(name, kill_machine_at).remote(job["fault"]) for name in victims]
-    print(
-        f"{len(nodes)} nodes on {len(machines)} machines, of which {len(strikes)} will be killed", flush=True
-    )
+    strikes = [on(name, strike_machine_at).remote(job["fault"], options.silent) for name in victims]
+    print(f"{len(nodes)} nodes on {len(machines)} machines, of which {len(strikes)} will be lost", flush=True)
     time.sleep(max(0, job["begin"] - time.time()))
 
     runtime = LoggedRuntime()

@@ -82,7 +82,16 @@ def main() -> None:
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
     stop = threading.Event()
+
+    def fall_silent(*_: object) -> None:
+        for process in psutil.Process().children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+        started.clear()
+        stop.set()
+
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    signal.signal(signal.SIGUSR1, fall_silent)
     started = [subprocess.Popen(options.command) for _ in range(options.copies)]
     recording = Recording({it.pid for it in started})
     while not stop.wait(SAMPLE_EVERY_S) and any(it.poll() is None for it in started):
@@ -91,6 +100,8 @@ def main() -> None:
     for process in started:
         process.kill()
     recording.save(options.file)
+    if not started:
+        signal.pause()  # The kernel may wake stopped processes once their parent has gone.
 
 
 if __name__ == "__main__":

@@ -101,7 +101,7 @@ def print_limit(run: Run) -> None:
     limit_s, tasks = max(spread_s, run.longest_chain_s), risk.task_count(run.night)
     print(
         f"{run.job['nodes']} nodes, {run.cores.sum()} cores, {len(run.cores)} machines, "
-        f"{(~run.survives).sum()} killed at {fault_s:.1f} s"
+        f"{(~run.survives).sum()} lost at {fault_s:.1f} s"
     )
     print(
         f"{tasks:,} calls, {run.unlogged} not logged, {(~run.is_first).sum():,} repeats; "
