@@ -32,7 +32,7 @@ Five rules, none of which has a list of functions' names.
 - **A module's generator with no seed gets a fill's stream too.** The prototype raised for it.
 - **A key is read only if a checksum of its numbers and strings matches one of the caller's.** A method's key has `self`, which may lead to a whole market, and the prototype read that at every miss.
 - **A repeat may open a file with `"r+"`.** Refusing that failed three tests in which a memo maps a shared file.
-- **Only the 256 oldest constant results of a script's cache are compared.** With all of them, a driver that keeps filling the cache would send the function again at each call, with ever more digests.
+- **Only the 256 oldest constant results of a script's cache are watched**, though all are sent. If all were watched, a driver that keeps filling the cache would send the function again at each call, with ever more digests.
 - **A dropped `cached_property` is found in the code.** The study left that open, since to drop an absent value leaves no trace. A property that code in use may drop now ends with its task. A wrong guess costs only time.
 - **The hook around a miss is native**, so a cached function recurses as deeply as before.
 
@@ -65,14 +65,28 @@ A tester of these fixes found five bugs in rule 3 within minutes, and four were 
 The rule assumes that a cached function is meant to have one value for a key, but programs also use a cache to hold one task's or one process's numbers. Giving every task the same path is worse than pricer-3, so the rule went.
 `patches/streams-for-fills.patch` puts it back. The costs above were measured with it.
 
-One rule has not been tried: let an entry end with its task if its fill has moved the task's stream. That is what a fork would do, and it would make rebuilds repeat. But each task would have its own table of shocks, and a cached `SVC().fit` would run in every task.
+## Random numbers after the streams
+
+Two narrower rules replaced them.
+
+- **A worker whose fill has drawn doubts its results**, so they are kept. A rebuild may miss where its task hit, and no rule short of streams for fills makes those alike.
+- **An entry that only the runtime drops keeps its numbers.** The first fill draws from its task's stream, as it always did, so a seed or a restored state works. A later fill of the same key starts where that one did, and its task's stream is put back. The key must have the same digest, or scenarios that an undone count makes equal would share a path.
+
+These were considered and not built. The reasons come from the existing tests' programs, and nothing was measured.
+
+| Rule | Why not |
+|---|---|
+| An entry ends with its task if its fill has drawn. | That is hedge-4 for every cache. |
+| Workers agree on each entry through the driver. | A cached table of shocks and a cached name for a worker's own file can be the same code. One needs equal numbers and the other different ones (hedge-2). |
+| Two workers with different results for a key raise. | It refuses that file name, and any cached model that is fitted with no seed. |
+| A property that may be dropped keeps its numbers too. | A program that resamples would get one path in every round, since its drop leaves no trace. |
 
 ## What is left
 
-- A repeat's command, its request to a server, and its write through a connection that was opened outside any guard.
+- A repeat's request to a server, and its command that finds its files for itself (hedge-11).
 - A task's clearing does not reach tasks that others submit (pricer-6).
-- A `functools` cache whose function draws (pricer-3 and hedge-4).
-- A count that names a file, and a key of a cache that is declared `local`.
+- Each worker has other numbers in a `functools` cache (pricer-3), and each task in a property that may be dropped (hedge-4).
+- A count that names a file which native code writes, and a key of a cache that is declared `local`.
 - A command that is a free function, and a library's static state (known-25).
 
 ## A mistake on the way

@@ -10,7 +10,7 @@ Each new constant result changes the digests that go with the function (`cached_
 
 ## Fix
 
-None yet.
+None yet. A call has no place for the new results but the function's own pickle. To send them less often would let a worker repeat an unguarded fill, which is a loss. To have workers ask the driver would make a rebuild depend on entries that were added after its call.
 
 ## Tests
 

@@ -10,8 +10,12 @@ Only a connection that is opened under a guard gets the authorizer (`databases.p
 
 ## Fix
 
-None yet.
+A worker knows its open connections, and a repeat gives each the authorizer that a new connection gets. A connection that has a callback of its own is read-only meanwhile.
 
 ## Tests
 
-`test_12_` in `test_what_fills_leave_wrong.py`.
+`test_12_` in `test_what_fills_leave_wrong.py`, and `an_older_connection_may_read_in_a_repeat_and_write_after_it`.
+
+## Cost
+
+Each repeat runs four pragmas for each open connection, whose statements are then prepared again.

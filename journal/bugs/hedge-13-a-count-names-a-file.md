@@ -10,8 +10,12 @@ The worker undoes the count but keeps the entry, whose key is a plain string.
 
 ## Fix
 
-None yet.
+An entry ends with its task if its fill has opened a file that the task had written before, or was given the name of one (`own_files.py`). A file that the function itself writes does not count. Only Python's own writes are seen, so a file that native code or a command has written is left among the stale files of known-37.
 
 ## Tests
 
-`test_13_` in `test_what_fills_leave_wrong.py`.
+`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`.
+
+## Cost
+
+A task that downloads a file and then loads it with a cached function leaves no entry, so its worker loads that file twice.

@@ -6,12 +6,18 @@ A tester of the fixes to caches found it. Twenty tasks on one worker read a cach
 
 ## Cause
 
-Such a fill gets no streams of its own, and nothing raises when it draws from the task's (`fills.py`). Also, `memo_calls._dropped_properties` takes a plain function with `delattr`, or with `vars` and any `pop`, to drop every property of the job, since its owner is the empty string.
+An entry that ends with its task is filled again from the next task's stream.
 
 ## Fix
 
-None yet.
+A key with its own `__eq__` is fixed. Its entry is still computed again in each task, but from the random numbers that it had before, provided that all of the key's data is as it was. A clearing, an eviction, an error or the task's own seed gives new numbers, as in a plain loop.
+
+**It is open for a property that the program may drop.** To drop an absent value leaves no trace, so a worker cannot tell a reset that has run from one that has not. It is also open for a fill that runs beside other threads, or inside which another cache draws. [What a fill does](../what-a-fill-does.md#random-numbers-after-the-streams) has the attempts.
 
 ## Tests
 
-`test_4_` in `test_sound_uses_of_caches.py`.
+`an_entry_that_only_the_runtime_drops_keeps_its_numbers`, `an_entry_that_a_plain_loop_would_fill_again_gets_new_numbers`, and `test_4_` in `test_sound_uses_of_caches.py`, whose case of a reset is expected to fail.
+
+## Cost
+
+A miss in a cache takes about 5 µs more. A worker keeps a generator's state, up to 25 KB, for each such key that has drawn.

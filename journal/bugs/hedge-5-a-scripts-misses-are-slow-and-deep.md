@@ -10,8 +10,12 @@ Constant results are now compared too, so `cached_results._call_and_compare` wra
 
 ## Fix
 
-None yet.
+The wrapper is native, and does not count towards the recursion limit. A plain key is looked up as it is, and any other is digested only if its checksum matches one of the script's.
 
 ## Tests
 
 `test_5_` in `test_sound_uses_of_caches.py`.
+
+## Cost
+
+A miss with a new number as its key takes 17 µs for 27.

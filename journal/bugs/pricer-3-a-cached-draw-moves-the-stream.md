@@ -10,9 +10,15 @@ A fill drew from its task's stream, and its entry lasted all the same.
 
 ## Fix
 
-It is open for `functools` caches. Streams for each fill closed it, and caused worse bugs, so they were undone: see [what a fill does](../what-a-fill-does.md#streams-for-fills-were-undone).
+Rebuilds are fixed. Once a fill has drawn, its worker's results are kept, so none depends on a rebuild that might miss where its task hit.
 A hand-written memo that draws with no seed raises, and one that draws after the task's seed ends with its task.
+
+**Each worker still has other numbers in a `functools` cache.** Streams for each fill closed that and caused worse bugs. [What a fill does](../what-a-fill-does.md#random-numbers-after-the-streams) has the other attempts.
 
 ## Tests
 
-`test_3_` in `test_pricing_code.py` is expected to fail. `a_hand_written_memo_may_not_keep_a_tasks_numbers` passes.
+`test_3_` in `test_pricing_code.py`, of which `all_tasks_have_one_cached_table_of_shocks` is expected to fail, and `a_hand_written_memo_may_not_keep_a_tasks_numbers`.
+
+## Cost
+
+Such a worker's results get a second copy, even if the draw was only a library's unused seed.

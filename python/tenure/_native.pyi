@@ -55,6 +55,7 @@ __all__ = [
     "digest_pickle",
     "fail_at_exit",
     "file_checksum",
+    "fill_cache",
     "fix_hash_of_none",
     "fork_workers",
     "handle_at",
@@ -203,6 +204,13 @@ def outline_of(
 def pickle_built_in(value: object) -> bytes | None: ...
 def clear_cache(cached: object) -> None: ...
 def report_clearings(on_clear: Callable[[Any], object]) -> None: ...
+def fill_cache(
+    function: Callable[..., object],
+    on_miss: Callable[[tuple[Any, ...], dict[str, Any] | None], object],
+    /,
+    *args: Any,
+    **kwargs: Any,
+) -> object: ...
 def observe_cache(
     cached: object,
     function: object,

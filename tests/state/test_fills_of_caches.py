@@ -40,6 +40,65 @@ def test_a_hand_written_memo_may_not_keep_a_tasks_numbers(run, kind):
     assert run(f'tenure.local("lib.M")\n{call}', MEMOS[kind]) == "True"
 
 
+CURRENCY = """
+class Currency:
+    def __init__(self, shift=0): self.shift = shift
+    def __eq__(self, other): return True
+    def __hash__(self): return 1
+RNG = np.random.default_rng()
+"""
+
+
+@pytest.mark.parametrize("draw", ["random.gauss()", "np.random.normal()", "RNG.normal()"])
+def test_an_entry_that_only_the_runtime_drops_keeps_its_numbers(run, draw):
+    lib = f"""
+@functools.cache
+def shocks(currency): return {draw}
+def price(): return shocks(Currency()), {draw}
+"""
+    source = """
+        tables, own = zip(*[get(remote(lib.price).remote()) for _ in range(5)])
+        print(len({*tables}), len({*tables, *own}))
+    """
+    start = CURRENCY if "RNG" in draw else CURRENCY.partition("RNG")[0]
+    assert run(source, start + lib) == "1 6"
+
+
+NEW_NUMBERS = {
+    "other data in the key": ("cache", "shocks(Currency(at), 0)", "pass"),
+    "a task's clearing": ("cache", "shocks(Currency(), 0), shocks.cache_clear()", "pass"),
+    "the driver's clearing": ("cache", "shocks(Currency(), 0)", "lib.shocks.cache_clear()"),
+    "an eviction": ("lru_cache(4)", "[shocks(Currency(), it) for it in range(6)][-1]", "pass"),
+    "a seed": ("cache", "at and random.seed(at), shocks(Currency(), 0)", "pass"),
+}
+
+
+@pytest.mark.parametrize("kind", NEW_NUMBERS)
+def test_an_entry_that_a_plain_loop_would_fill_again_gets_new_numbers(run, kind):
+    decorator, price, between = NEW_NUMBERS[kind]
+    lib = f"@functools.{decorator}\ndef shocks(currency, day): return random.random()\ndef price(at): return {price}"
+    source = f"""
+        task, seen = remote(lib.price), set()
+        for at in range(5):
+            seen.add(get(task.remote(at)))
+            {between}
+        print(len(seen))
+    """
+    assert run(source, CURRENCY + lib) == "5"
+
+
+def test_two_fills_of_one_task_keep_the_common_numbers_of_a_restored_state(run):
+    lib = """
+@functools.cache
+def price(currency, spot): return spot + random.random()
+def delta():
+    state, base = random.getstate(), price(Currency(), 100)
+    random.setstate(state)
+    return round(price(Currency(), 101) - base, 6)
+"""
+    assert run("print({get(remote(lib.delta).remote()) for _ in range(3)})", CURRENCY + lib) == "{1.0}"
+
+
 # Seeds of the caller
 
 SEEDS = {"random": "random.seed(7)", "numpy.random": "np.random.seed(7)"}
@@ -86,6 +145,73 @@ def test_a_repeated_fill_may_not_append_to_a_file(run, tmp_path):
         "lib.book('a'); get(remote(lib.book).remote('b')); get(remote(lib.book).remote('a'))", lib
     )
     assert (tmp_path / "rows").read_text() == "ab"
+
+
+COMMANDS = {"echo 1": "True", "cat quotes": "True", "ls .": "True", "rm -f ou*": "False"}
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_a_repeated_command_is_refused_only_if_it_names_a_newer_file(run, tmp_path, command):
+    lib = f"import subprocess\n@functools.cache\ndef load(): subprocess.check_output({command!r}, shell=True)"
+    source = """
+        open("quotes", "w").close(), lib.load(), open("output", "w").close()
+        try: print(get(remote(lib.load).remote()) is None)
+        except tenure.exceptions.StateError: print(False)
+        tenure.local("lib.load")
+        print(open("output").read(), end="")
+        get(remote(lib.load).remote())
+    """
+    assert run(source, lib) == COMMANDS[command]
+
+
+def test_an_older_connection_may_read_in_a_repeat_and_write_after_it(run):
+    lib = """
+        import sqlite3
+        @functools.cache
+        def connection(): return sqlite3.connect("runs.db", isolation_level=None)
+        @functools.cache
+        def name(at): return connection().execute("select name from runs").fetchall()[at][0]
+        def copy():
+            for _ in connection().execute("select 1 union select 2"):
+                connection().execute("insert into runs values (?)", [name(0)])
+    """
+    source = """
+        tenure.local("lib.connection")
+        lib.connection().execute("create table runs as select 'night' name")
+        lib.name(0)
+        get(remote(lib.copy).remote())
+        print(*lib.connection().execute("select count(*) from runs").fetchone())
+    """
+    assert run(source, lib) == "3"
+
+
+def test_an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes(run):
+    lib = """
+        @functools.cache
+        def stamp(path):
+            with open(path, "w") as file: file.write(str(time.time_ns()))
+            with open(path) as file: return file.read()
+        def price(at):
+            open(f"out{at}", "w").close()
+            return stamp("download")
+    """
+    assert run("print(len({get(remote(lib.price).remote(it)) for it in range(3)}))", lib) == "1"
+
+
+@pytest.mark.xfail(reason="hedge-14")
+def test_a_late_result_that_the_script_has_cached_during_a_bump_is_compared(run):
+    source = """
+        RATE = 1
+        @functools.cache
+        def rate(day): return RATE
+        for day in range(300): rate(day)
+        task = remote(lambda day: rate(day))
+        get(task.remote(0))
+        RATE = 2; rate(300); RATE = 1
+        try: print(get(task.remote(300)))
+        except tenure.exceptions.StateError: print(2)
+    """
+    assert run(source) == "2"
 
 
 KEYS = {

@@ -663,11 +663,7 @@ def test_control_18_bumping_a_frame(run, tmp_path):
     assert workers_for(run, tmp_path, "pd.DataFrame([0.01, 0.02])", "VALUE.iloc[1, 0] += 1e-4") <= 4
 
 
-EXPECTED_ERRORS = {"test_3_results_that_follow_a_cached_draw_outlive_their_node": "NondeterministicTaskError"}
-
 OPEN_CASES = {
-    "test_3_results_that_follow_a_cached_draw_outlive_their_node[seeded]": "pricer-3",
-    "test_3_results_that_follow_a_cached_draw_outlive_their_node[unseeded]": "pricer-3",
     "test_3_all_tasks_have_one_cached_table_of_shocks": "pricer-3",
     "test_14_a_caller_may_have_used_a_cached_quantlib_curve": "pricer-14",
     "test_16_a_small_frame_from_get_may_be_edited": "pricer-16",

@@ -1,4 +1,4 @@
-"""What the rules for caches and classes admit that they leave silently wrong."""
+"""The edges of the rules for caches and classes."""
 
 import textwrap
 
@@ -34,6 +34,14 @@ def test_11_a_repeated_fill_may_not_run_a_command_that_removes_a_file(run, tmp_p
         @functools.cache
         def folder(): {part}; return "out"
     """
+    run("open(f'{lib.folder()}/base.txt', 'w').close()\nget(remote(lib.folder).remote())", lib)
+    assert (tmp_path / "out" / "base.txt").exists()
+
+
+@pytest.mark.xfail(reason="hedge-11")
+def test_a_repeated_fill_may_not_run_a_script_that_removes_a_file(run, tmp_path):
+    (tmp_path / "start.sh").write_text("rm -rf out; mkdir out")
+    lib = "@functools.cache\ndef folder(): os.system('sh start.sh'); return 'out'"
     run("open(f'{lib.folder()}/base.txt', 'w').close()\nget(remote(lib.folder).remote())", lib)
     assert (tmp_path / "out" / "base.txt").exists()
 
@@ -100,12 +108,3 @@ def test_15_a_results_method_uses_its_own_class_as_the_script_has_defined_it_aga
         print(get(remote(lambda it: it.fee_of_the_next()).remote({part})))
     """
     assert run(source) in ("2", "refused")
-
-
-OPEN_CASES = {
-    "test_11_a_repeated_fill_may_not_run_a_command_that_removes_a_file[trigger]": "hedge-11",
-    "test_12_a_repeated_fill_may_not_insert_through_an_older_connection[trigger]": "hedge-12",
-    "test_13_a_count_that_names_a_file_finds_no_other_tasks_entry[trigger]": "hedge-13",
-    "test_14_each_result_in_a_scripts_cache_is_compared[trigger]": "hedge-14",
-    "test_15_a_results_method_uses_its_own_class_as_the_script_has_defined_it_again[trigger]": "hedge-15",
-}

@@ -37,15 +37,9 @@ impl Observed {
         args: &Bound<'py, PyTuple>,
         kwargs: Option<&Bound<'py, PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        // SAFETY: Python has counted this call towards its recursion limit, and the count is put back below.
-        unsafe { ffi::Py_LeaveRecursiveCall() };
-        let result = self.fill(args, kwargs);
-        // SAFETY: the GIL is held.
-        if unsafe { ffi::Py_EnterRecursiveCall(c"".as_ptr()) } != 0 {
-            return Err(PyErr::fetch(args.py()));
-        }
-        let result = result?;
-        self.on_result.bind(args.py()).call1((&result,))?;
+        let py = args.py();
+        let result = uncounted(py, || fill(self.function.bind(py), self.on_miss.bind(py), args, kwargs))?;
+        self.on_result.bind(py).call1((&result,))?;
         Ok(result)
     }
 
@@ -58,22 +52,48 @@ impl Observed {
     }
 }
 
-impl Observed {
-    fn fill<'py>(
-        &self,
-        args: &Bound<'py, PyTuple>,
-        kwargs: Option<&Bound<'py, PyDict>>,
-    ) -> PyResult<Bound<'py, PyAny>> {
-        let py = args.py();
-        let fill = self.on_miss.bind(py).call1((args, kwargs))?;
-        let result = self.function.bind(py).call(args, kwargs);
-        match &result {
-            _ if fill.is_none() => {}
-            Ok(value) => drop(fill.call_method1(intern!(py, "end"), (value,))?),
-            Err(error) => drop(fill.call_method1(intern!(py, "fail"), (error.value(py),))?),
-        }
-        result
+/// Calls `function`. It is for use in a `functools.partial`, and neither counts towards the recursion limit.
+///
+/// `on_miss` is given the arguments first. It may return an object whose `end` gets the result, or whose `fail` the error.
+#[pyfunction]
+#[pyo3(signature = (function, on_miss, /, *args, **kwargs))]
+pub fn fill_cache<'py>(
+    function: &Bound<'py, PyAny>,
+    on_miss: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    // The `partial` has been counted too.
+    uncounted(args.py(), || uncounted(args.py(), || fill(function, on_miss, args, kwargs)))
+}
+
+/// Runs the body of a native call which Python has counted towards its recursion limit, as if it had not.
+fn uncounted<T>(py: Python<'_>, body: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+    // SAFETY: Python has counted this call, and the count is put back below.
+    unsafe { ffi::Py_LeaveRecursiveCall() };
+    let result = body();
+    // SAFETY: the GIL is held.
+    if unsafe { ffi::Py_EnterRecursiveCall(c"".as_ptr()) } != 0 {
+        return Err(PyErr::fetch(py));
     }
+    result
+}
+
+fn fill<'py>(
+    function: &Bound<'py, PyAny>,
+    on_miss: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = args.py();
+    let fill = on_miss.call1((args, kwargs))?;
+    let result = function.call(args, kwargs);
+    match &result {
+        _ if fill.is_none() => {}
+        Ok(value) => drop(fill.call_method1(intern!(py, "end"), (value,))?),
+        Err(error) => drop(fill.call_method1(intern!(py, "fail"), (error.value(py),))?),
+    }
+    result
 }
 
 /// Takes the place of a cache's own look-up.
@@ -98,7 +118,7 @@ unsafe extern "C" fn check_and_look_up(
 
 /// Has a cached function call `on_result` after each miss, and `on_change` before a look-up at which `inputs` do not hold.
 ///
-/// `on_miss` is given the arguments first. It may return an object whose `end` gets the result, or whose `fail` the error.
+/// `on_miss` is as for [`fill_cache`].
 #[pyfunction]
 pub fn observe_cache(
     cached: &Bound<'_, PyAny>,

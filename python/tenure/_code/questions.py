@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Any
 
-from tenure._code import left_out, local
+from tenure._code import cached_commands, left_out, local
 from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
@@ -23,6 +23,7 @@ _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
     "first_draw",
+    "first_run_of_command",
     "handed_back",
     "has_data",
     "has_imported",
@@ -61,6 +62,7 @@ def answer(key: str, others: Subjects) -> bytes:
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(_is_data, paths)),
         "files": lambda paths: list(filter(os.path.isfile, paths)),
+        "first_run_of_command": cached_commands.began_ns,
         "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
         "left_out": left_out.matching,
