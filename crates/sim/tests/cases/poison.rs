@@ -50,6 +50,19 @@ fn a_poison_task_fails_after_four_nodes() {
     }
 }
 
+/// A node that isolates a task says that it is full, so the owner recalls its work. A slow loop reads that along with the leave to begin.
+#[test]
+fn an_isolated_task_is_not_handed_back_to_a_recall() {
+    let bystander = Task::new([sleep(60.0)], vec![value(SMALL, &[])]);
+    let mut script =
+        Script::new(8, run_all(std::iter::repeat_n(bystander, 3).chain([poison(0.0, HARMS[0])])));
+    script.0.pace.poll = Duration::from_millis(20);
+    script.check(|report| {
+        saw(report, "message: recall", 1..);
+        saw(report, "message: handed back", 0..10);
+    });
+}
+
 #[test]
 fn one_that_takes_its_time_fails_after_eight() {
     for (harm, seconds) in HARMS.into_iter().flat_map(|harm| [(harm, 2.0), (harm, 15.0)]) {
