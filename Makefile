@@ -166,6 +166,7 @@ test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --twins
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --dormant
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --stretches
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --beats
 	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs

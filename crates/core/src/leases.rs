@@ -15,6 +15,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::outbox::Patience;
 use crate::signal::SlotId;
 use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
 use crate::{Ancestors, AttemptId, AttemptName, Extension, Message, NodeId, TaskId, Terms, Time};
@@ -220,10 +221,19 @@ impl Leases {
                 && lease.asked.len() < MOST_UNANSWERED
         });
         if is_due && may_ask {
+            // No attempt is waiting for the answer, or will be soon.
+            let is_routine = cx.now + RENEW_BEFORE / 2 < lease.fresh_until
+                && since <= lease.confirmed
+                && covers_children <= lease.covers_children
+                && lease.eager_until <= cx.now;
             lease.asked.push_back((cx.now, covers_children));
             // The submitter relies on this as soon as it has the request, which is before its answer comes.
             lease.covers_children &= covers_children;
-            cx.send(submitter, Message::AskLease { covers_children });
+            cx.send_with(
+                (if is_routine { Patience::Report } else { Patience::None }, 0),
+                submitter,
+                Message::AskLease { covers_children },
+            );
         }
         lease.ask_for_extension_if_due(submitter, cx);
     }

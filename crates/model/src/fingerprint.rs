@@ -65,7 +65,10 @@ fn is_inert(item: &[u8]) -> bool {
     let is_demand = item.starts_with(b"claims: Claims {");
     // It matters only when four peers are late, and here a node has three at most.
     let is_last_heard = item.starts_with(b"last_heard:");
+    // It matters only with hundreds of messages on dozens of links.
+    let is_beat = item.starts_with(b"beats: Beats {");
     item.is_empty()
+        || is_beat
         || is_last_heard
         || is_demand
         || is_recent_output

@@ -28,6 +28,7 @@ impl Coverage {
             Message::RunStretch(stretch) if stretch.first.follows.is_some() => "message: a stretch follows",
             Message::RunStretch(_) => "message: a stretch",
             Message::StepsEnded { .. } => "message: several steps have ended",
+            Message::Beat { ms: 1.. } => "message: a beat",
             Message::GiveUp(_) => "message: give up",
             Message::Sweep { .. } => "message: sweep",
             Message::Lease { lags_ms, .. } if !lags_ms.is_empty() => "message: a lease lags",

@@ -72,6 +72,9 @@ struct Kind {
     /// Mix several of the other kinds, differently for each seed.
     #[arg(long)]
     mixed: bool,
+    /// Take any of the other kinds, and have its nodes set a beat on their links.
+    #[arg(long)]
+    beats: bool,
 }
 
 impl Kind {
@@ -88,6 +91,7 @@ impl Kind {
             Self { twins: true, .. } => Plan::with_twins,
             Self { stretches: true, .. } => Plan::with_stretches,
             Self { mixed: true, .. } => Plan::mixed,
+            Self { beats: true, .. } => Plan::with_beats,
             _ => Plan::from_seed,
         }
     }

@@ -10,6 +10,11 @@ use crate::{FunctionId, JobId, Map, NodeId, Time};
 /// The table starts again when it has this many functions.
 const FUNCTIONS_LIMIT: usize = 4096;
 
+const WINDOW_US: u64 = 4_000;
+
+/// An attempt may wait for one beat, and its outcome for another. The third is slack for uneven tasks.
+const BEATS_IN_A_WINDOW: u64 = 3;
+
 /// Means and peaks reflect about this many of the latest runs.
 const RUNS_REMEMBERED: u64 = 32;
 
@@ -22,7 +27,11 @@ const PEAK_FACTOR: u64 = 2;
 const NOISE_US: u64 = 10_000;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct TaskTimes(Map<FunctionId, FunctionTimes>);
+pub(super) struct TaskTimes {
+    functions: Map<FunctionId, FunctionTimes>,
+    /// This node's [beat](crate::beat), by which outcomes may come late.
+    pub beat: Duration,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct FunctionTimes {
@@ -64,18 +73,23 @@ pub(super) enum Timing {
 
 impl TaskTimes {
     pub fn get(&self, function: FunctionId) -> Option<&FunctionTimes> {
-        self.0.get(&function)
+        self.functions.get(&function)
     }
 
     pub fn get_mut(&mut self, function: FunctionId) -> Option<&mut FunctionTimes> {
-        self.0.get_mut(&function)
+        self.functions.get_mut(&function)
     }
 
     pub fn entry(&mut self, function: FunctionId, job: JobId) -> &mut FunctionTimes {
-        if self.0.len() >= FUNCTIONS_LIMIT && !self.0.contains_key(&function) {
-            self.0.clear();
+        if self.functions.len() >= FUNCTIONS_LIMIT && !self.functions.contains_key(&function) {
+            self.functions.clear();
         }
-        self.0.entry(function).or_insert_with(|| FunctionTimes::new(job))
+        self.functions.entry(function).or_insert_with(|| FunctionTimes::new(job))
+    }
+
+    /// A window holds about this much work for each CPU, beyond what is running.
+    pub fn window_us(&self) -> u64 {
+        WINDOW_US.max(BEATS_IN_A_WINDOW * self.beat.as_micros() as u64)
     }
 
     pub fn lane_us(&self, function: FunctionId) -> Option<u64> {
@@ -84,7 +98,7 @@ impl TaskTimes {
 
     /// How long the job's tasks have run in all, and what its backup attempts have wasted.
     pub fn work_and_waste(&self, job: JobId) -> (Duration, Waste) {
-        let functions = self.0.values().filter(|times| times.job == job);
+        let functions = self.functions.values().filter(|times| times.job == job);
         functions.fold(Default::default(), |(work, waste), times| {
             (work + Duration::from_micros(times.total_us), waste.plus(times.waste))
         })

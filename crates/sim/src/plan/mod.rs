@@ -3,6 +3,7 @@
 //! A plan is plain data, drawn from a seed or written by hand.
 
 mod actors;
+mod beats;
 mod dormant;
 mod fallbacks;
 mod generators;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 pub use program::*;
 use tenure_core::timing::REMEMBRANCE;
-use tenure_core::{Accounts, Platform, Resources};
+use tenure_core::{Accounts, BeatRule, Platform, Resources};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -91,6 +92,7 @@ pub struct Pace {
     pub changed_files: f32,
     /// With few, a table of a few entries takes many polls to go through, as one of millions does on a real node.
     pub steps_per_poll: usize,
+    pub beat_rule: BeatRule,
 }
 
 impl Default for Pace {
@@ -103,6 +105,7 @@ impl Default for Pace {
             disk: Duration::from_millis(1),
             transfer_per_mib: Duration::from_millis(1),
             steps_per_poll: tenure_core::work::STEPS_PER_POLL,
+            beat_rule: BeatRule::default(),
             failed_spawns: 0.0,
             broken_transfers: 0.0,
             corrupt_transfers: 0.0,

@@ -83,21 +83,22 @@ impl Machine {
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);
         let mut alarm = Alarm::default();
         alarm.set(env.now(), &mut env.agenda, Action::Poll(id));
+        let steps_per_poll = env.pace.steps_per_poll;
+        let config = NodeConfig {
+            id,
+            address,
+            profile,
+            recipe_budget_bytes,
+            neighbourhood: NEIGHBOURHOOD,
+            steps_per_poll,
+        };
+        let mut core = Node::new(config, env.now() + clock_offset);
+        core.set_beat_rule(env.pace.beat_rule);
         Self {
             id,
             slot,
             address,
-            core: Node::new(
-                NodeConfig {
-                    id,
-                    address,
-                    profile,
-                    recipe_budget_bytes,
-                    neighbourhood: NEIGHBOURHOOD,
-                    steps_per_poll: env.pace.steps_per_poll,
-                },
-                env.now() + clock_offset,
-            ),
+            core,
             store: Store::new(id),
             disk: Disk::new(id, plan.disk_bytes),
             memory: Memory::new(id, env.now()),

@@ -61,6 +61,12 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_a_beat_on_the_links() {
+    let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_beats(seed))).collect();
+    assert!(reports.iter().filter(|report| report.coverage.total("message: a beat") > 0).count() >= 100);
+}
+
+#[test]
 fn no_step_of_a_stretch_runs_twice_without_a_fault() {
     for seed in 0..100 {
         passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_stretches(seed) });
