@@ -2,12 +2,14 @@
 
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from support.processes import command
 from support.scenes.nights import answer, computed
 from support.scenes.nights import desk as desk
+from support.trace import eventually
 
 COUNTING = """
         import cProfile, pstats
@@ -142,3 +144,34 @@ def test_a_name_that_writes_nothing_does_not_walk_the_folder(desk, night, pair):
     """)
     desk.start()
     assert int(answer_of(desk.submit())) < 3000
+
+
+@pytest.mark.parametrize("ending", ["write_text('final')", "open('a').write(' and more')"])
+def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(night, ending):
+    night.write(f"""
+        report = pathlib.Path(os.environ["RUN"] + "-report")
+        @tenure.remote
+        def draft():
+            return report.write_text("draft")
+        @tenure.remote
+        def finish(length):
+            if os.environ["HANGING"]:
+                trace.stop_at("gate")
+            report.{ending}
+            return os.urandom(8).hex()
+        def write():
+            lengths.append(tenure.get(draft.remote()))
+            return finish.remote(lengths[0])
+        lengths = []
+        init()
+        print(tenure.get(tenure.checkpoint("report", write)))
+    """)
+    first = night.start(HANGING="1")
+    night.trace.wait_for("gate")
+    eventually(lambda: computed(night.address), "the draft to be saved")
+    first.process.kill()
+    first.process.wait()
+    finished = night.succeed(HANGING="")
+    assert (night.succeed(HANGING=""), computed(night.address)) == (finished, [])
+    Path(f"{night.address}-report").write_text("")
+    assert night.succeed(HANGING="") != finished

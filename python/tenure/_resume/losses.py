@@ -32,6 +32,8 @@ from tenure._resume.values import Folder
 from tenure.exceptions import ResumeError
 
 OF_THE_CALL, NEEDED, FOLLOWS = "\0call", "the script has read ", "follows "
+CONTINUES = "continues "
+"""Before the folder of a launch from which a name has loaded some values, and then run its other tasks."""
 _LOST = "\0lost"
 _UNSAVED_WORK = {
     runs.ACTOR: "its tasks have looked up an actor, whose state is not saved",
@@ -373,9 +375,23 @@ def current_folder() -> str:
 
 
 def records_of(index: Index, saved: list[Found]) -> Iterator[tuple[str, str, FileState | None]]:
+    """A later launch may have loaded these values, and gone on with their name. Its writes then come last."""
+    name = name_of(saved)
     for launch in {it.stamp.launch for it in saved}:
-        for key, state in index.outputs.get((launch, name_of(saved)), {}).items():
-            yield launch, key, state
+        sequels = [it for it in index.segments if CONTINUES + launch in index.outputs.get((it, name), ())]
+        for key, state in index.outputs.get((launch, name), {}).items():
+            last = launch
+            for it in sequels:
+                if key in (files := index.outputs[it, name]) and _gives_way(key, state, files[key]):
+                    last, state = it, files[key]
+            yield last, key, state
+
+
+def _gives_way(key: str, earlier: FileState | None, later: FileState | None) -> bool:
+    """Each launch's reads, rows and appended bytes are judged apart."""
+    if earlier is None or earlier.kind in (READ, CONTAINER) or key.startswith(FOLLOWS):
+        return False
+    return earlier.kind != APPENDED or later is None or later.kind != APPENDED
 
 
 def name_of(saved: list[Found]) -> str:

@@ -20,6 +20,7 @@ from tenure._resume.digests import Digest, Handle, Marked, joined
 from tenure._resume.index import Found, Index, Items
 from tenure._resume.inputs import NO_INPUTS, Inputs
 from tenure._resume.loader import Loader
+from tenure._resume.outputs import Outputs
 from tenure._resume.reruns import Reruns
 from tenure._resume.saver import Named, Saver
 from tenure._resume.submissions import Kept, Stage
@@ -41,6 +42,7 @@ class Tools:
     loader: Loader
     saver: Saver
     reruns: Reruns
+    outputs: Outputs
     check: Callable[[list[Found], list[frozenset[str]]], None]
     """Raises `OutdatedError` if these values cannot be used, whatever their inputs."""
 
@@ -71,6 +73,8 @@ class Stages:
         self._computation = ""
         """That of the last stage, which is part of the next one's digest."""
         self._unsaved: list[Value] = []
+        self._loaded_from = set[str]()
+        """The launches whose values its stages have."""
         self._weighed_at = time.monotonic()
         self._is_too_large = False
         self.has_tasks = self.has_run_tasks = False
@@ -141,7 +145,8 @@ class Stages:
         if self._refusal and stage.has_tasks:
             self.drop(stage)
             raise self._refusal
-        self.has_run_tasks |= stage.has_tasks
+        if stage.has_tasks:
+            self._note_tasks()
         if stage.group is not None:
             self.tools.client.wake(stage.group)
         for it in stage.batches:
@@ -206,6 +211,11 @@ class Stages:
         tools.reruns.note_name(name, value.handle, self.has_tasks, sources, uses_an_actor)
         tools.marks.name(value.handle, name, None)
 
+    def _note_tasks(self) -> None:
+        self.has_run_tasks = True
+        if self._loaded_from:
+            self.tools.outputs.note_continued(self._name, self._loaded_from)
+
     def _name_of(self, kept: Kept) -> str:
         return "{}\0{}.{}".format(self._name, *kept.position)
 
@@ -230,7 +240,9 @@ class Stages:
         intact = [self.tools.index.intact(it) for it in names]
         loaded = self.replace(stage, intact)
         self._computation = saved[0][0].entry.computation
-        self.has_run_tasks |= not all(map(is_whole, intact))
+        self._loaded_from.update(it.stamp.launch for found in intact for it in found)
+        if not all(map(is_whole, intact)):
+            self._note_tasks()
         return [
             Value(name, kept.handle, inputs, self._computation, is_whole(found), parts)
             for name, kept, found, parts in zip(names, stage.kept, intact, loaded, strict=True)
