@@ -82,6 +82,23 @@ def test_13_a_count_that_names_a_file_finds_no_other_tasks_entry(run, part):
     assert run(source, lib) in ("[0, 1, 2]", "refused")
 
 
+@pytest.mark.xfail(reason="hedge-13")
+def test_a_count_that_names_a_commands_file_finds_no_other_tasks_entry(run):
+    lib = """
+        COUNT = 0
+        @functools.cache
+        def rate(path):
+            with open(path) as file: return int(file.read())
+        def price(shift):
+            global COUNT
+            COUNT += 1
+            os.system(f"echo {shift} > scenario{COUNT}.txt")
+            return rate(f"scenario{COUNT}.txt")
+    """
+    source = "print([get(remote(lib.price).remote(it)) for it in range(3)])"
+    assert run(source, lib) in ("[0, 1, 2]", "refused")
+
+
 @case(299, 0)
 def test_14_each_result_in_a_scripts_cache_is_compared(run, part):
     source = f"""
