@@ -10,11 +10,13 @@ The worker undoes the count but keeps the entry, whose key is a plain string.
 
 ## Fix
 
-An entry ends with its task if its fill has opened a file that the task had written before, or was given the name of one (`own_files.py`). A file that the function itself writes does not count. Only Python's own writes are seen, so a file that native code or a command has written is left among the stale files of known-37.
+An entry ends with its task if its fill has opened a file that the task had written before, or was given the name of one (`own_files.py`). A file that the function itself writes does not count.
+
+**It is open for a file that native code or a command has written**, since only Python's own writes are seen.
 
 ## Tests
 
-`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`.
+`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`. The open case is `a_count_that_names_a_commands_file_finds_no_other_tasks_entry`.
 
 ## Cost
 

@@ -199,6 +199,25 @@ def test_a_call_can_use_a_proxy_that_a_managers_dict_holds(run, rows):
     assert answers == ["1"]
 
 
+@pytest.mark.parametrize("between", ["gc.collect", "int"], ids=["collection", "control"])
+def test_an_arguments_global_is_current_after_a_task_has_collected_an_earlier_argument(run, between):
+    answers = run(f"""
+        import gc
+
+        def reader():
+            def read():
+                return read and RATE  # It is part of a cycle, and so outlives its task.
+            return read
+
+        call = tenure.remote(lambda function: function())
+        tenure.get(call.remote(gc.disable))
+        for RATE in 1, 2, 3:
+            print(tenure.get(call.remote(reader())))
+            tenure.get(call.remote({between}))
+    """)
+    assert answers == ["1", "2", "3"]
+
+
 OPEN_CASES = {
     "test_a_call_can_use_a_proxy_that_a_managers_dict_holds[nested]": "R102",
     "test_a_task_can_filter_and_sum_what_the_script_has_in_mapped_files[map]": "R190",

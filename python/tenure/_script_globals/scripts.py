@@ -129,6 +129,8 @@ class Script:
         self._own: dict[Variable, State] = {}
         self._users = Counter[str]()
         """How many living functions mention each global that a value has brought."""
+        self._is_entered = False
+        """Unlike `current`, it stays true while the task builds a per-worker object."""
         self._start_task()
 
     @classmethod
@@ -191,7 +193,7 @@ class Script:
     def enter(self, time: int) -> None:
         global current, script_id
         assert classes.running is not None
-        current, script_id = self, self.briefing.script_id
+        current, script_id, self._is_entered = self, self.briefing.script_id, True
         if time > self.briefing.time:
             self.briefing = self.briefing._replace(time=time)
             for state in self._own.values():
@@ -200,7 +202,7 @@ class Script:
 
     def leave(self) -> None:
         global current
-        current = None
+        current, self._is_entered = None, False
         for name, state in self._globals.items():  # The undoing of the task's changes may have removed it.
             self.namespace.setdefault(name, state.value)
         if (
@@ -379,8 +381,10 @@ class Script:
     def _release(reference: "weakref.ref[Script]", names: list[str]) -> None:
         if (script := reference()) is not None:
             script._users.subtract(names)
-            # A running task may still have a copy of the function, or a closure from it.
-            if script.kept_for_good is not None or not script._globals:
+            # A running task may still have a copy of the function, or a closure from it. Its undo would also
+            # put a dropped global back, which later tasks would then take for one that they had defined.
+            is_idle = not (script._globals or script._is_entered or script is current)
+            if script.kept_for_good is not None or is_idle:
                 script._drop_unused()
 
     def _drop_unused(self) -> None:
