@@ -208,8 +208,8 @@ A page describes the code as it was when the page was written, and [the manual](
 | [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
 | [what-a-builder-leaves](what-a-builder-leaves.md) | A worker takes back the changes of builders whose objects a task lacks. |
 | [process-pools](process-pools.md) | What an initializer sets lasts in its worker, and the rest follows the caller. |
-| [each-call-once](each-call-once.md), [the-standard-pool](the-standard-pool.md) | A check follows each item, and a call that has had an effect is not repeated for a stale cache. `Pool` is built on the standard library's classes. |
-| [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
+| [each-call-once](each-call-once.md), [the-standard-pool](the-standard-pool.md) | A check follows each item, and a call that has had an effect is not repeated for any refusal. `Pool` is built on the standard library's classes. |
+| [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool, and nothing else does. |
 | [standing-in-for-ray](standing-in-for-ray.md) | Libraries that import Ray, its pool and serializers, and `tenure profile`. |
 
 ## Sending code

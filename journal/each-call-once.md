@@ -18,7 +18,24 @@ A setting is followed only until it has once been met changed. Otherwise a task 
 **What is left runs again only if it has had no effect.** That is a singleton, a `cached_property`, a change inside a large object, and a second look-up. An effect is a call to an actor, a command, a message on a socket, or a write to a file that is no log. After one, the call raises `StateError`.
 The end of a task no longer counts a cache that the task has not looked in, or a change that came after its last look-up.
 
-**A task that has called an actor is not handed back for any refusal.** Other effects stop only the repeat for a stale cache, and a child task stops none. That is [pools-1](bugs/pools-1-a-late-refusal-repeats-a-task.md).
+## A refusal after an effect
+
+**A task that has had an effect is not handed back for any refusal** ([pools-1](bugs/pools-1-a-late-refusal-repeats-a-task.md)). It raises the `StateError` instead. A child task is an effect too, since nothing says what the child has done.
+That also ends the loop in which each attempt's child left a used worker for the next attempt, so the driver's count of hand-backs is gone.
+
+Three things keep ordinary programs from meeting that error.
+
+- Most refusals that a fresh worker can mend come before the task's code starts. Nothing counts until then, and for a pool nothing counts until its initializer has run and its call is loaded.
+- An import, a log and `os.makedirs` of a folder that exists are no effects.
+- An import cannot raise where it finds that an earlier task has loaded its module with other settings. The task used to run to its end. It is now stopped just before its first effect, so a fresh worker can still run it.
+
+The record names the task by its lineage, so the fast path has no flag to clear. The counts of native code are taken only on the slow path, so they may include an earlier task's, which can only lead to an error.
+
+| Option | Outcome |
+|---|---|
+| Sort the refusals into those that a fresh worker can mend and the rest | Not built. There are over 40, and even a refused draw may come from a generator that an earlier task has cached. |
+| Count a file that native code opens for both reading and writing | Not built. SQLite opens every database so, and a task that only reads one would be refused. A write is seen if the file is still open, or if a journal was removed, as at a commit. |
+| Ask each child whether it has had an effect | Not built. It needs a new field in every outcome, and a child that is still running cannot say. |
 
 ## What it costs
 

@@ -26,6 +26,20 @@ that came back empty and an initializer whose command emptied the file that earl
 
 **Cost.** A drain or a verdict now breaks such a pool, where simple state used to move.
 
+## A result in passing trouble
+
+The owner took such a call's result for any task's. If its node was silent for 3.5 s ([tape-3](bugs/tape-3-pool-of-one-and-a-paused-node.md)), or had no room ([strain-4](bugs/strain-4-full-store-breaks-an-only-worker.md)), the owner ran the call again. The worker refused that, and the pool took the refusal for the worker's loss.
+
+**The result of a task with a home is now treated as an actor's answer, by the same code.** The worker waits for room, and the owner fetches the value before it is ready and waits for a silent node.
+A repeat that still reaches the live worker fails that call alone, with `ObjectLostError`. Only another worker's refusal breaks the pool.
+
+| Option | Result |
+|---|---|
+| `keep=True`, or `max_retries=0` | Tried. A download that fails still starts the task again. |
+| The worker keeps its last result, and answers a repeat with that | Not built. An idle worker would hold a large result, and the handles in it, until the next call. |
+
+**Cost.** A result of 1 to 64 KiB now goes through the store, since only there can it wait for room. A result must also fit the store of the owner's node, as an actor's must.
+
 ## Tests
 
 | Removed or changed | Now |

@@ -1,4 +1,4 @@
-# pools-1: a task that is refused late runs again after it has written a file (open)
+# pools-1: a task that is refused late runs again after it has written a file
 
 ## How it showed
 
@@ -10,14 +10,12 @@ A worker that has run other tasks hands a refused one to a fresh worker, since t
 
 ## Fix
 
-A task that has called an actor is no longer handed back, and nor is one that has met a stale cache after an effect that the worker can see. The other refusals still hand back a task that has written a file or sent a message. A child task does not count as an effect in either rule.
-
-To raise in all those cases would refuse ordinary programs, since a fresh worker often succeeds, as when a per-worker object must be built again. A fix must tell the refusals that a fresh worker can mend from the others, and make the former before the task starts.
+No refusal hands back a task that has had an effect. [Each call once](../each-call-once.md#a-refusal-after-an-effect) has the rule, and what it cannot see.
 
 ## Tests
 
-`refused_after_its_effect_is_not_repeated`. Its case with a file is expected to fail.
+`refused_after_its_effect_is_not_repeated` has an actor, a file, a command, a child and native code. `a_fresh_worker_can_mend_never_doubles_an_effect` has a refusal that depends on the worker's earlier tasks.
 
 ## Cost
 
-None is known.
+A task that has had an effect, and is then refused only because of an earlier task in its worker, now raises `StateError`. It used to succeed in a second run.

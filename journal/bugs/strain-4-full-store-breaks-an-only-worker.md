@@ -10,8 +10,8 @@ From reading: the call ends with `NoRoom` after 3 s, and its owner runs it again
 
 ## Fix
 
-None has been built yet.
+The worker waits for room as an actor does. If it finds none, that call alone raises `ObjectLostError`, and the pool goes on. See [the only worker](../pool-of-one.md#a-result-in-passing-trouble), which also has the cost.
 
 ## Test
 
-`only_worker_outlasts_a_full_store` in `tests/store/test_work_beside_a_full_store.py`.
+`only_worker_outlasts_a_full_store` and `runs_once_however_long_the_store_is_full` in `tests/store/test_work_beside_a_full_store.py`.

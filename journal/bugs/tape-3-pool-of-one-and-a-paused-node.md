@@ -16,8 +16,12 @@ From reading: after 3.5 s of silence the owner rebuilds the result like any othe
 
 ## Fix
 
-Two options were tried for the calls of an `Executor(1)`, and the test failed with each: `keep=True` and `max_retries=0`. From reading, the owner must wait for a sole worker's result until its node is declared dead, which is a change in the core.
+The result of such a call is now fetched to its owner's node before it is ready, and that download waits for a silent node until its verdict, as an actor's answer does. See [the only worker](../pool-of-one.md#a-result-in-passing-trouble).
 
 ## Test
 
-`test_a_pool_of_one_outlasts_its_nodes_pause_under_a_large_result` in `tests/connectors/test_pools_in_a_silence.py`. The control, which passes, has a pause of 2 s.
+`test_a_pool_of_one_outlasts_its_nodes_pause_under_a_large_result` in `tests/connectors/test_pools_in_a_silence.py`. Its control has a pause of 2 s.
+
+## Cost
+
+That page has the cost of a call.

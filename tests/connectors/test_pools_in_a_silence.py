@@ -8,7 +8,6 @@ import pytest
 from support.trace import eventually
 
 OPEN_CASES = {
-    "test_a_pool_of_one_outlasts_its_nodes_pause_under_a_large_result[4.8]": "tape-3",
     "test_pools_start_promptly_with_no_head[pause]": "tape-6",
 }
 

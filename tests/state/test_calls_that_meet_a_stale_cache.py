@@ -122,13 +122,59 @@ except tenure.exceptions.StateError:
     "effect",
     [
         pytest.param("queue.put(1)", id="an actor"),
+        pytest.param("with open('ledger', 'a') as file: file.write('1')", id="a file"),
+        pytest.param("os.system('printf 1 >> ledger')", id="a command"),
+        pytest.param("tenure.get(tenure.remote(os.system).remote('printf 1 >> ledger'))", id="a child"),
         pytest.param(
-            "with open('ledger', 'a') as file: file.write('1')",
-            id="a file",
-            marks=pytest.mark.xfail(strict=True, reason="pools-1"),
+            "import ctypes; c = ctypes.CDLL(None); "
+            "c.write(fd := c.open(b'ledger', 0o2101, 0o644), b'1', 1); c.close(fd)",
+            id="native code",
         ),
     ],
 )
 def test_a_task_that_is_refused_after_its_effect_is_not_repeated(script, tmp_path, effect):
     (tmp_path / "draws.py").write_text("import random\nSEEDED = random.Random(1)\n")
     assert script(REFUSED_LATE.format(effect=effect)).succeed().strip() == "1"
+
+
+REFUSED_AT_AN_IMPORT = """
+import os, tenure
+os.chdir(os.path.dirname(__file__))
+
+def book():
+    with open("ledger", "a") as file:
+        file.write("1")
+
+def plain():
+    book()
+    import late
+
+def shocked():
+    os.makedirs(".", exist_ok=True)
+    {before}
+    os.environ["SHOCK"] = "up"
+    import late
+    {after}
+    return late.SHOCK
+
+tenure.init(num_cpus=1)
+for _ in range(20):
+    tenure.get(tenure.remote(plain).remote())
+os.remove("ledger")
+try:
+    print(tenure.get(tenure.remote(shocked).remote()), open("ledger").read())
+except tenure.exceptions.StateError as error:
+    print(*error.variables, open("ledger").read())
+"""
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "outcome"),
+    [("", "book()", "up 1"), ("book()", "", "late 1")],
+    ids=["after", "before"],
+)
+def test_a_refusal_that_a_fresh_worker_can_mend_never_doubles_an_effect(
+    script, tmp_path, before, after, outcome
+):
+    (tmp_path / "late.py").write_text("import os\nSHOCK = os.environ.get('SHOCK')\n")
+    assert script(REFUSED_AT_AN_IMPORT.format(before=before, after=after)).succeed().strip() == outcome

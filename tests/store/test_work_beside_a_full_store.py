@@ -9,12 +9,10 @@ pytestmark = REPRODUCTION
 
 OPEN_CASES = {
     "test_a_task_whose_input_finds_no_room_moves[in a list]": "strain-3",
-    "test_an_executors_only_worker_outlasts_a_full_store[full]": "strain-4",
     "test_a_kept_generator_outlasts_a_full_store[full]": "strain-7",
 }
 EXPECTED_ERRORS = {
     "test_a_task_whose_input_finds_no_room_moves": "TaskError(ObjectStoreFullError)",
-    "test_an_executors_only_worker_outlasts_a_full_store": "BrokenProcessPool",
     "test_a_kept_generator_outlasts_a_full_store": "NondeterministicTaskError",
 }
 
@@ -67,6 +65,29 @@ def test_an_executors_only_worker_outlasts_a_full_store(site, is_full):
             report(outcome(lambda: pool.submit(os.getpid).result() == first))
         """)
     assert driver.read(90) is True
+
+
+@pytest.mark.parametrize(("patience_s", "result"), [(6, 8), (None, "ObjectLostError")])
+def test_a_call_of_an_only_worker_runs_once_however_long_the_store_is_full(site, patience_s, result):
+    add_node(site, store_mib=16, disk_mib=24, cpus=2)
+    driver = site.start(f"""{FILL}
+        import concurrent.futures
+        SIZES = []
+
+        def make(size):
+            SIZES.append(size)
+            return bytes(size * MIB)
+
+        with tenure.Executor(1) as pool:
+            pool.submit(make, 0).result()
+            held = fill()
+            large = pool.submit(make, 8)
+            concurrent.futures.wait([large], {patience_s})
+            held.clear()
+            result = type(error).__name__ if (error := large.exception()) else len(large.result()) // MIB
+            report([result, pool.submit(lambda: SIZES).result()])
+        """)
+    assert driver.read(150) == [result, [0, 8]]
 
 
 @FULLNESS

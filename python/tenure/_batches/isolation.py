@@ -21,7 +21,7 @@ class Isolation:
     def signs(self) -> Signs:
         """While these hold after an item, `end_item` has nothing to do."""
         (signs := draws.signs_of_use()).include(leftovers.signs_of_rest())
-        call_record.begin_when_checked(signs, is_task=False)
+        call_record.begin_when_checked(signs)
         return signs
 
     def end_item(self, next_seed: int) -> bool:

@@ -7,10 +7,13 @@ Native code and subprocesses raise none. Their writes count as damage: see `writ
 import contextlib
 import os
 import resource
+import sys
 import time
+import traceback
 from collections.abc import Callable
 from typing import Any
 
+from tenure._interpreter import import_hooks
 from tenure._native import add_audit_hook, real_path
 
 # For each event, the positions among its arguments of each path that it changes, and of that path's `dir_fd`.
@@ -76,6 +79,17 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
             return os.path.join(os.path.realpath(folder), name)
         return real_path(whole) or os.path.realpath(whole)
     return ""
+
+
+def is_the_tasks_doing() -> bool:
+    return not is_called_from("logging.", "tenure._storage.") and not import_hooks.is_importing(
+        sys._getframe()
+    )
+
+
+def is_called_from(*packages: str) -> bool:
+    frames = traceback.walk_stack(sys._getframe())
+    return any(f"{it.f_globals.get('__name__')}.".startswith(packages) for it, _ in frames)
 
 
 def io_count(whose: str, counter: bytes) -> int:

@@ -3,6 +3,9 @@
 **Each call therefore names the worker of the call before, and any other worker refuses it**, before it has
 run the initializer or imported anything. The pool is then broken, as the standard one is without its worker.
 The first call names no worker, so it is tried again like any task.
+
+**Nothing but the worker's loss breaks the pool.** A later call's result waits for room and for a silent node,
+as an actor's answer does. If it is lost even so, that call alone raises, and is not run again.
 """
 
 import contextlib
@@ -11,15 +14,20 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tenure._api.results import put
+from tenure.exceptions import ObjectLostError
 
 _LOST = (
     "This executor's only worker was lost, and with it whatever earlier calls had left there. Make a new "
     "executor. If the calls do not depend on each other, give it more than one worker: they are then retried."
 )
+_OUTCOME_LOST = (
+    "This call has run, but its outcome could not be delivered, as when the object store stays full. It is "
+    "not run again, since it may have changed the executor's only worker. That worker still takes calls."
+)
 
 
 class WorkerLostError(Exception):
-    """A call has reached a worker that is not as the call before left it."""
+    """A call has reached another worker than the call before."""
 
 
 class Turn(NamedTuple):
@@ -84,7 +92,7 @@ def taking(turn: Turn | None) -> Iterator[bytes | None]:
         # The outcome of its first run here was lost, and what that run changed cannot be undone.
         if turn.number == 1:
             os._exit(1)  # A fresh worker can run it.
-        raise WorkerLostError
+        raise ObjectLostError(_OUTCOME_LOST)
     _this.turn, _this.has_returned = turn.number, False
     yield _this.id
     _this.has_returned = True

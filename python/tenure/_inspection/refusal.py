@@ -2,7 +2,7 @@
 
 **The verdict stands even if the task catches the error**, and the worker runs no other task after it. One
 that has run other tasks hands this one to a fresh worker, since the difference may be in a module that only
-they use.
+they use. It never does so once the task has had an effect: see `call_record`.
 """
 
 import textwrap
@@ -124,13 +124,10 @@ def report_here() -> None:
     _must_report = True
 
 
-def outcome_of(error: BaseException, is_first_task: bool) -> BaseException | None:
-    """What a task that has raised `error` is to fail with, or `None` if a fresh worker is to run it.
-
-    That goes for a child's refusal too, which may come of what earlier tasks have left in this worker.
-    """
+def outcome_of(error: BaseException, must_report: bool) -> BaseException | None:
+    """What a task that has raised `error` is to fail with, or `None` if a fresh worker is to run it."""
     is_refused = bool(_findings or _others)
-    if (is_refused or isinstance(error, StateError)) and not is_first_task and not _must_report:
+    if (is_refused or isinstance(error, StateError)) and not must_report and not _must_report:
         spoil()
         return None
     if not is_refused:

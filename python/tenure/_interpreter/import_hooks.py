@@ -4,7 +4,7 @@ import importlib.util
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
-from types import ModuleType
+from types import FrameType, ModuleType
 
 
 class _Watcher:
@@ -45,3 +45,9 @@ def after_import(name: str, action: Callable[[], object]) -> None:
     if name not in _watcher.actions or _watcher not in sys.meta_path:
         sys.meta_path[:] = [_watcher, *(it for it in sys.meta_path if it is not _watcher)]
     _watcher.actions[name] = action
+
+
+def is_importing(frame: FrameType | None) -> bool:
+    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        frame = frame.f_back
+    return frame is not None

@@ -19,10 +19,10 @@ from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from tenure._code import commands, writes
+from tenure._interpreter import import_hooks
 from tenure._native import NativeFiles, Worker, add_audit_hook
 from tenure._state.surroundings import file_guard
 from tenure._state.surroundings.file_guard import Repeat
-from tenure._worker import threads
 from tenure.exceptions import StateError
 
 _MOST_REMOVALS = 100
@@ -96,7 +96,7 @@ def _watch() -> None:
 
 
 def _is_guarded() -> bool:
-    return _guard.report is not None and not threads.is_importing(sys._getframe())
+    return _guard.report is not None and not import_hooks.is_importing(sys._getframe())
 
 
 def _check_change(path: str, event: str) -> None:

@@ -13,7 +13,7 @@ use crate::session::{Session, Unsent};
 use crate::value::Encoded;
 use crate::worker::{Subprocesses, footprint};
 
-/// Waits for room, since a method that has changed its actor cannot make the value again.
+/// Waits for room, since a method that has changed its actor cannot make the value again. Nor can a pool's only worker.
 pub fn seal(
     py: Python<'_>,
     session: &Session,

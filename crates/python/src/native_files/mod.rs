@@ -64,6 +64,7 @@ static BEFORE_LOSS: OnceLock<Py<PyAny>> = OnceLock::new();
 const GIL_PATIENCE: Duration = Duration::from_secs(2);
 
 static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+static WRITES: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static CONNECTIONS_OF_THREAD: Cell<u64> = const { Cell::new(0) };
@@ -141,6 +142,12 @@ impl NativeFiles {
     #[pyo3(signature = (*, on_this_thread = false))]
     fn count_connections(on_this_thread: bool) -> u64 {
         if on_this_thread { CONNECTIONS_OF_THREAD.get() } else { CONNECTIONS.load(Ordering::Relaxed) }
+    }
+
+    /// The count of connections, plus how often a library has removed a file or opened one only to write it.
+    #[staticmethod]
+    fn count_effects() -> u64 {
+        CONNECTIONS.load(Ordering::Relaxed) + WRITES.load(Ordering::Relaxed)
     }
 
     /// Returns the links to `target` whose status has been asked for since the last call.
@@ -254,6 +261,9 @@ const DESCRIPTORS: &str = "/proc/self/fd";
 
 /// A library is about to use this path. Returns whether it may.
 fn allows(path: &Path, purpose: Use) -> bool {
+    if matches!(purpose, Use::Destroy | Use::Remove | Use::Add) && !path.starts_with("/dev") {
+        WRITES.fetch_add(1, Ordering::Relaxed);
+    }
     if let Some(listener) = BEFORE_LOSS.get() {
         let loss = WATCH.lock().coming_loss(path, purpose);
         if let Some(lost) = loss {

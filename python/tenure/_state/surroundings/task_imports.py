@@ -2,14 +2,15 @@
 
 A fork of the caller would import such a module anew. A worker keeps it instead, which gives the same values
 as long as neither task had changed anything by the time of its import. So a task that has changed something,
-and then imports a module that an earlier task has loaded, is run again in a fresh worker.
+and then imports a module that an earlier task has loaded, is run again in a fresh worker. If it has had an
+effect by then, it raises instead.
 """
 
 import sys
 from importlib.machinery import ModuleSpec
 
 from tenure._inspection import declarations, refusal
-from tenure._state import draws
+from tenure._state import call_record, draws
 from tenure._state.surroundings import leftovers
 from tenure._values import classes
 
@@ -42,7 +43,10 @@ def _check_import(module: str) -> None:
     if task is None or not task.has_started or task.is_serving or _importers.get(module) == task.lineage:
         return
     if not declarations.is_local(module) and (changed := leftovers.check() or draws.overruled_by(module)):
-        # Python may swallow an error from this place, so the refusal waits for the task's end.
+        # Python may swallow an error from this place, so the refusal waits for an effect or the task's end.
         refusal.note_other(
-            f"An earlier task has imported {module} without this one's {changed[0]}.", [module]
+            f"An earlier task has imported {module} without this one's {changed[0]}. Import it at the top of "
+            f'the script, or add tenure.local("{module}") if its import does not depend on that.',
+            [module],
         )
+        call_record.stop_before_effects()

@@ -2,11 +2,12 @@
 //!
 //! Its outputs could never be made again, so they are fetched to the caller's node before they are ready. **A call that may have
 //! run is sent again only if it has a retry left**, which [the rule](crate::owner::retries::rule) decides.
+//! The outputs of a task with a [home](crate::Template::home) could not be made again either, and are waited for in the same way.
 
 use std::sync::Arc;
 
 use super::calls;
-use crate::owner::copies::securing;
+use crate::owner::copies::securing::{self, Insecure};
 use crate::owner::results::exceptions;
 use crate::owner::retries::failing;
 use crate::owner::retries::rule::Reason;
@@ -159,7 +160,7 @@ fn give_up(state: &mut OwnerState, call: TaskSeq) {
     calls::wake_line_of(state, call).failing.push(call);
 }
 
-/// An output could not be fetched from its runner. Returns whether it is a call's, and so will be tried again.
+/// An output could not be fetched from its runner. Returns whether it cannot be made again, and so will be fetched later.
 pub(in crate::owner) fn fetch_later(
     state: &mut OwnerState,
     (call, attempt): (TaskSeq, AttemptId),
@@ -167,7 +168,11 @@ pub(in crate::owner) fn fetch_later(
     why: &Unavailable,
     now: Time,
 ) -> bool {
-    if !state.tasks.is_securing(call, attempt) || state.tasks.task(call).template.role != Role::Method {
+    if !state.tasks.is_securing(call, attempt) {
+        return false;
+    }
+    let template = &state.tasks.task(call).template;
+    if template.role != Role::Method && template.home.is_none() {
         return false;
     }
     let due = match why {
@@ -197,14 +202,27 @@ pub(super) fn fetch_again(state: &mut OwnerState, services: &mut Services) {
         }
         let (stored, cx) = (state.results.entry(result).stored(), &services.cx);
         let is_readable = stored.map(|it| it.copies.iter().any(|&node| it.is_readable_on(node, cx)));
-        let line = calls::wake_line_of(state, call);
+        let home = state.tasks.task(call).template.home;
+        let has_lost_host = match home {
+            Some(home) => cx.roster.is_dead(home),
+            None => calls::wake_line_of(state, call).has_lost_host(cx),
+        };
         if is_readable == Some(true) {
             if !securing::keep(state, result, Keeping::Output { task: call, attempt }, services) {
                 securing::on_secured(state, call, attempt, Ok(()), services);
             }
-        } else if is_readable.is_some() && !line.has_lost_host(cx) {
+        } else if is_readable.is_some() && !has_lost_host {
             state.actors.unfetched.push(unfetched);
+        } else if home.is_some() {
+            securing::on_secured(
+                state,
+                call,
+                attempt,
+                Err(Insecure::Unavailable(Unavailable::NoSource)),
+                services,
+            );
         } else {
+            let line = calls::wake_line_of(state, call);
             // In the same epoch, a second run would come after later calls.
             let is_epoch_over = line.address().filter(|it| !cx.roster.is_dead(it.host)) != line.sent_to;
             line.remove_sent(attempt);
