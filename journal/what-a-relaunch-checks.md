@@ -31,7 +31,7 @@ A tester found eight regressions in the first form of these rules. The pages mor
 | A plain input that may clear the files | Always wait for it | Rejected by reasoning. Names that each have a slow input would run those one by one, and be computed again once the launch's patience was spent. |
 | | Wait until 5 s are lost, and then let the handle look again | Chosen. A loss that is found late raises, and the next launch mends it. |
 | The files of a child process | Compute its name again if the script has removed any file that no record explains | Not built. An old lock file would cost every name that runs a command, and double their appends. |
-| | A forked process reports its own writes | Chosen. A spawned one is still not seen (dawn-8). |
+| | A process that is forked, or that `multiprocessing` spawns, reports its own writes | Chosen (dawn-8). |
 | What the script's command reads | Any file | Rejected by reasoning. Running `date` between two names would cost those that share a file. |
 | | The paths that it names | Chosen. |
 | A function that only wrote files | Skip it whenever those stand | Rejected. In the prototype it changed which download two existing tests see. |

@@ -10,8 +10,13 @@ The argument travels as the name of the module's variable, so that the two stay 
 
 ## Fix
 
-None has been tried.
+The pool keeps the pickles of the modules' variables that travelled when it was made. If one that the initializer was given has another pickle at the first call, every worker's initializer gets a copy from the earlier pickle.
+Otherwise the argument stays one object with the module's variable, as after a fork. It then follows the changes that the script makes after the first call, as `tenure.send` asks.
 
 ## Test
 
-`an_initializer_has_a_modules_object_as_it_was`, in `tests/connectors/test_what_a_pool_copies.py`, is expected to fail.
+`an_initializer_has_a_modules_object_as_it_was`, in `tests/connectors/test_what_a_pool_copies.py`.
+
+## Cost
+
+The earlier pickles are kept until the pool's first call.

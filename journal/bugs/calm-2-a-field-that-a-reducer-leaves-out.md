@@ -10,8 +10,14 @@ An object whose state is in native code is compared by its pickle, and this pick
 
 ## Fix
 
-None has been tried.
+If a subclass has another reducer than its native base, a worker's check of changes also reads the object as that base would be read. The comparison with the caller's object still goes by the subclass's reducer, since that says what a copy has.
+
+A field that no native reducer shows stays unseen, as for any other object of a library.
 
 ## Test
 
-`a_field_that_a_reducer_leaves_out`, in `tests/batches/test_changes_of_items.py`, is expected to fail.
+`a_field_that_a_reducer_leaves_out` and `native_state_that_a_subclass_does_not_pickle`, in `tests/batches/test_changes_of_items.py`.
+
+## Cost
+
+Each check of such an object also runs its base's reducer.

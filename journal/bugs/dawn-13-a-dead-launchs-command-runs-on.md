@@ -8,8 +8,10 @@
 
 **The fix.** It first kills every process that has started since that task started one, unless it descends from an older one (morrow-7).
 
-**Still open:** a task that is in native code, such as `os.system`, keeps its worker from beginning, and so runs on for 3 s. `test_a_relaunch_does_not_run_beside_an_old_call_of_system` shows it.
+`os.system` lets no signal's handler run until its command has ended, so the worker could not begin. A task that calls it now gets a thread, which kills the task's processes once the worker is told to end.
 
-**Test.** `dawn_13_` in `tests/resuming/test_files_across_ends_and_relaunches.py`.
+**Still open:** a task that is in a library's native code runs on for 3 s, and may write in that time. A relaunch could wait that long after any crash, which was not built.
 
-**Cost.** None was found.
+**Test.** `dawn_13_` and `beside_an_old_call_of_system` in `tests/resuming/test_files_across_ends_and_relaunches.py`.
+
+**Cost.** A task that calls `os.system` starts one thread, which wakes 20 times a second.

@@ -16,3 +16,9 @@
 **Test.** `a_change_that_loses_nothing` and `a_vacuum_doubles_no_rows` in `tests/resuming/test_sound_scripts_across_relaunches.py`.
 
 **Cost.** A name that appends is back to what 1acf5991 did in two cases: a footer that the script adds in every launch is there twice (dawn-19), and an empty folder that has gone is not made again (dawn-15). To compute it again would double its rows. A task that adds rows opens its database once more. By reasoning, a loss is missed if the schema has changed and older rows equal those that were deleted.
+
+**Still open:** that footer. `a_footer_is_added_once` shows it. Three fixes were weighed, and none was built.
+
+- To cut the file back to the size that its task left would give the right answer. But nothing records who has added the rest, and a command that the task left running would lose its output for good.
+- To raise when the script opens such a file to append would refuse a script that adds a second, different line after its relaunch.
+- To record the script's own appends would tell those cases apart. It needs a new version of saved runs.

@@ -12,8 +12,14 @@ It is no regression: 1acf5991 does the same. The standard pool also reads the fu
 
 ## Fix
 
-It is narrowed. The fix of [ripple-11](ripple-11-imap-over-an-array-sees-later-globals.md) closes it for an array of numbers of up to 64 MiB. An iterator's objects may share parts with the function, so they still go in one pickle with it, and no fix has been tried for them. That case is expected to fail.
+`imap` copies at once whatever it can read without running the program's code or waiting: a collection, an array of up to 64 MiB, an iterator over one of those, and `zip` or `enumerate` of such iterators.
+
+For any other iterator, such as a generator, the function is still read with each chunk of objects. That is the moment at which the standard pool reads it, and a program may rely on it: a generator may fill the table that the function looks in. A function that was copied at the start would miss those entries.
 
 ## Test
 
-`imap_has_the_function_of_its_start`, in `tests/connectors/test_what_a_pool_copies.py`.
+`imap_has_the_function_of_its_start` and `imap_reads_its_function_after_each_item_of_a_generator`, in `tests/connectors/test_what_a_pool_copies.py`.
+
+## Cost
+
+`imap` over such an iterator returns only once it has copied all the items, as it does for a list.

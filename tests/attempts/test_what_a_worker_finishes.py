@@ -179,4 +179,17 @@ def write(row): ROWS.extend([row, row])
     assert program.exit_code() != 0 or len(job.rows()) == 8
 
 
-OPEN_CASES = {"test_an_imports_thread_with_a_long_backlog_saves_its_rows_or_fails_the_job[not STOP]": "old-2"}
+def test_an_imports_heartbeat_that_only_the_driver_stops_does_not_fail_the_job(job):
+    source = """
+STOP, RECENT = [], []
+tenure.local("sink.STOP"), tenure.local("sink.RECENT")
+def beat():
+    while not STOP:
+        time.sleep(0.2)
+        RECENT[:] = [*RECENT[-2:], time.time()]
+        with open(own(".beat"), "w") as file:
+            print(*RECENT, file=file)
+threading.Thread(target=beat).start()
+def write(row): pass
+"""
+    assert job(source, ending="sink.STOP.append(1)").exit_code() == 0

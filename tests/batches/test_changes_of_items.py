@@ -81,7 +81,6 @@ def test_a_change_inside_a_slow_variable_that_a_later_item_reverses_is_found(run
     )
 
 
-@pytest.mark.xfail(reason="calm-2")
 def test_a_change_of_a_field_that_a_reducer_leaves_out_is_found(script, tmp_path):
     model = MODEL.replace("return Slow, (self.prec,)", "return Slow, ()")
     (tmp_path / "model.py").write_text(f"{model}\nSHIFTS = {{2900: 1, 2901: -1}}")
@@ -92,6 +91,23 @@ def test_a_change_of_a_field_that_a_reducer_leaves_out_is_found(script, tmp_path
         def rare(item):
             found = SLOW.prec - 28; SLOW.prec += SHIFTS.get(item, 0); return found
         print(any(tenure.get(tenure.remote(rare).map(range(3000)))))
+    """
+    assert script(source).succeed() == "False\n"
+
+
+def test_no_item_finds_a_change_of_native_state_that_a_subclass_does_not_pickle(script, tmp_path):
+    (tmp_path / "model.py").write_text(
+        "import array\n"
+        "class Scratch(array.array):\n"
+        "    def __reduce_ex__(self, _): return Scratch, ('i', [0])\n"
+        "SCRATCH = Scratch('i', [0])\n"
+    )
+    source = """
+        import model, tenure
+        tenure.init(num_cpus=1)
+        def rare(item):
+            found = model.SCRATCH[0]; model.SCRATCH[0] += item == 20; return found
+        print(any(tenure.get(tenure.remote(rare).map(range(40), chunksize=40))))
     """
     assert script(source).succeed() == "False\n"
 

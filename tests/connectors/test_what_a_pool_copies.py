@@ -3,9 +3,7 @@
 import pytest
 
 OPEN_CASES = {
-    "test_an_initializer_has_a_modules_object_as_it_was": "calm-1",
     "test_imap_does_not_read_a_large_global_that_no_call_uses[(lambda items: (it for it in items))]": "ripple-8",
-    "test_imap_has_the_function_of_its_start[iter(numpy.arange(30))]": "ripple-12",
 }
 
 HEAD = """
@@ -229,7 +227,32 @@ def test_imap_has_the_globals_of_its_start(script, items):
     assert script(HEAD + source).succeed() == "{1}\n"
 
 
-@pytest.mark.parametrize("items", ["numpy.arange(30)", "[*numpy.arange(30)]", "iter(numpy.arange(30))"])
+@pytest.mark.parametrize(
+    "items",
+    [
+        "numpy.arange(30)",
+        "[*numpy.arange(30)]",
+        "iter(numpy.arange(30))",
+        "enumerate(zip([Model] * 30, numpy.arange(30)))",
+    ],
+)
 def test_imap_has_the_function_of_its_start(script, items):
     source = CHANGES_AFTER_IMAP.format(function="model.value", items=items, change="model.factor")
     assert script(HEAD + source).succeed() == "{1}\n"
+
+
+def test_imap_reads_its_function_after_each_item_of_a_generator_as_the_standard_pool_does(script):
+    source = """
+import fractions
+
+class Table(dict):
+    def load(self):
+        for it in range(1, 30):
+            self[key := fractions.Fraction(1, it)] = it
+            yield key
+
+table = Table()
+with Pool(2) as pool:
+    print(sum(pool.imap(table.__getitem__, table.load())))
+"""
+    assert script(HEAD + source).succeed() == "435\n"

@@ -879,6 +879,3 @@ def test_dawn_21_a_task_whose_draft_was_removed_does_not_succeed_with_the_old_fi
 
 def test_control_dawn_21_a_task_whose_draft_was_removed_does_not_succeed_with_the_old_file(script, tmp_path):
     check_removed_draft(script, tmp_path, has_old_file=False)
-
-
-OPEN_CASES = {"test_a_relaunch_does_not_run_beside_an_old_call_of_system": "dawn-13"}

@@ -313,6 +313,20 @@ tenure.get(tenure.checkpoint("a", export.remote))
     assert [night.succeed(), night.succeed()] == ["a", "a"]
 
 
+def test_a_process_of_joblib_writes_files_that_a_relaunch_does_not_lose(night):
+    night.write(f"""{START}
+@tenure.remote
+def export():
+    import joblib
+    joblib.Parallel(2, backend="loky")([joblib.delayed(pathlib.Path.write_text)(OUT / "a", "a")])
+(OUT / "a").unlink(missing_ok=True)
+init()
+tenure.get(tenure.checkpoint("a", export.remote))
+{READ}
+""")
+    assert [night.succeed(), night.succeed()] == ["a", "a"]
+
+
 def test_a_function_that_inserts_rows_and_changes_a_variable_does_not_double_them(night):
     night.write(f"""{ROWS}
 booked = []
@@ -377,6 +391,5 @@ print(*os.listdir(OUT / "final"))
 
 OPEN_CASES = {
     "test_functions_that_insert_rows_are_skipped_only_while_those_are_there": "nights-54",
-    "test_a_spawned_process_writes_files_that_a_relaunch_does_not_lose": "dawn-8",
     "test_a_function_that_inserts_rows_and_changes_a_variable_does_not_double_them": "nights-54",
 }

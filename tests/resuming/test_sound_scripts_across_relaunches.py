@@ -105,6 +105,18 @@ if TRIGGER:
     assert relaunched(night, trigger, 2, script, LEDGER) == "ab"
 
 
+def test_a_footer_is_added_once_to_the_report_of_a_name_that_also_appends(night):
+    script = """
+export = tenure.remote(lambda: [(OUT / "report").write_text("row "), book("a")])
+init()
+tenure.get(tenure.checkpoint("a", export.remote))
+with open(OUT / "report", "a") as file:
+    file.write("end ")
+"""
+    both = 'print((OUT / "report").read_text() + (OUT / "ledger").read_text())'
+    assert relaunched(night, "", 1, script, both) == "row end a"
+
+
 @with_a_control
 def test_a_vacuum_doubles_no_rows(night, trigger):
     script = """
@@ -293,6 +305,7 @@ house.stop.set()
 
 
 OPEN_CASES = {
+    "test_a_footer_is_added_once_to_the_report_of_a_name_that_also_appends": "morrow-2",
     "test_an_imports_thread_that_only_sleeps_does_not_hold_up_the_shutdown[trigger]": "morrow-8",
     "test_a_script_may_clear_a_table_that_only_it_writes[trigger]": "morrow-5",
 }

@@ -180,10 +180,13 @@ class Receiver:
         self._unproven[place] = may_keep and version.digest == digests.digest_of(own, self._scope()).digest
         if self._unproven[place]:
             return _Held(own)
-        with history.repeated():
-            value = version.copy.load(functools.partial(self._find, version.copy.common))
+        value = self.load_copy(version.copy)
         own = modules.read(place)
         return _Held(own, value) if version.is_in_place and filling.can_fill(own, value) else _Held(value)
+
+    def load_copy(self, copy: copies.Copy) -> object:
+        with history.repeated():
+            return copy.load(functools.partial(self._find, copy.common))
 
     def _find(self, common: copies.Copy | None, module: str, path: str) -> object:
         if common is not None and module == copies.COMMON:

@@ -4,6 +4,7 @@
 **The processes of a task that is cut short die first**, or they would go on beside its next attempt.
 """
 
+import _thread
 import collections
 import contextlib
 import functools
@@ -16,12 +17,13 @@ import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._native import Worker, add_audit_hook
+from tenure._native import Client, Exiting, Worker, add_audit_hook
 from tenure._worker import threads
 from tenure.exceptions import StateError
 
 _MOST_ROUNDS_OF_KILLS = 100
 _PATIENCE_WITH_SERVERS_S = 1
+_POLL_S = 0.05
 
 fed: dict[subprocess.Popen[Any], bool] = {}
 """The commands whose input is a pipe from this worker, until they are known to have ended.
@@ -33,6 +35,7 @@ _first_start: tuple[int | None, int] = None, 0
 """The last turn that has started a process, and when it started its first, in the kernel's ticks."""
 _latest_commands = collections.deque[tuple[int, int | None]](maxlen=64)
 """Their ids and turns. A finished task may have started some within the same tick."""
+_guarded_turn: int | None = None
 
 
 class Process(NamedTuple):
@@ -41,7 +44,7 @@ class Process(NamedTuple):
     started_ticks: int
 
 
-def watch() -> None:
+def watch(client: Client) -> None:
     make: Callable[..., None] = subprocess.Popen.__init__
 
     @functools.wraps(make)
@@ -56,13 +59,35 @@ def watch() -> None:
             fed[process] = process.stdout is None and bool(caller and threads.is_the_jobs(caller.f_code))
 
     subprocess.Popen.__init__ = make_and_note  # type: ignore[method-assign,assignment]
-    add_audit_hook(["subprocess.Popen", "os.fork", "os.forkpty", "os.posix_spawn"], _note_start)
+    add_audit_hook(["subprocess.Popen", "os.fork", "os.forkpty", "os.posix_spawn", "os.system"], _note_start)
+    add_audit_hook(["os.system"], lambda *_: _guard_system(client))
 
 
 def _note_start(_event: str, _args: tuple[Any, ...]) -> None:
     global _first_start
     if (turn := Worker.turn_of_thread()) is not None and turn > (_first_start[0] or -1):
         _first_start = turn, int(time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK"))
+
+
+def _guard_system(client: Client) -> None:
+    """`os.system` lets no signal's handler run until its command ends, so another thread must kill that."""
+    global _guarded_turn
+    if (turn := Worker.turn_of_thread()) is None or turn == _guarded_turn:
+        return
+    task, _guarded_turn = client.running_task(), turn
+
+    def guard() -> None:
+        Worker.set_turn_of_thread(turn)
+        while True:
+            time.sleep(_POLL_S)
+            must_wind_up = Exiting.must_wind_up()
+            if client.running_task() != task:
+                return
+            if must_wind_up:
+                return kill_those_of_the_task()
+
+    with contextlib.suppress(RuntimeError):  # No thread can be started.
+        _thread.start_new_thread(guard, ()) if task else None
 
 
 def live() -> Iterator[Process]:

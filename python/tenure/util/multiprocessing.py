@@ -42,6 +42,12 @@ _COLLECTIONS = (
     tuple,
     *map(type, ({}.keys(), {}.values(), {}.items())),
 )
+_ITERATORS_OF_COLLECTIONS = {
+    type(iter(it))
+    for it in list[Any]([collections.deque(), {}, {}.values(), {}.items(), [], set(), (), reversed([])])
+}
+_SequenceIterator = type(iter(type("", (), {"__getitem__": None})()))
+"""What `iter` gives for an array, and for anything else that can only be indexed."""
 _SOURCES_OF_ATOMS = io.BufferedReader, io.TextIOWrapper, type(iter(range(0)))
 """Their items have no code, which might use the script's variables."""
 
@@ -374,11 +380,11 @@ class Pool(_standard.Pool):
         return self._map_async(labelled, items, mapper, chunksize, *callbacks)
 
     def _imap(self, kind: Any, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: int) -> Any:
-        """A collection is copied at once. Any other iterable is read while the earlier calls run."""
+        """A collection is copied at once, even through an iterator. Any other is read while the calls run."""
         self._check_running()
         _check_chunksize(chunksize)
         workers, plain = self._workers, _plain_copy(iterable)
-        is_at_hand = plain is not None or isinstance(iterable, _COLLECTIONS)
+        is_at_hand = plain is not None or _is_at_hand(iterable)
         are_plain = plain is not None or type(iterable) in _SOURCES_OF_ATOMS
         may_wait = not is_at_hand and not are_plain
         stream = chunks.Stream(workers, func, are_plain=are_plain, may_wait_for_objects=may_wait)
@@ -396,6 +402,16 @@ def _check_chunksize(chunksize: int) -> None:
     """With less, the standard `map` calls nothing and returns a list of `None`."""
     if chunksize < 1:
         raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
+
+
+def _is_at_hand(items: Any) -> bool:
+    """Whether they are in a collection, so that reading them neither waits nor runs the program's code."""
+    if type(items) is getattr(sys.modules.get("numpy"), "ndarray", None):
+        return bool(items.nbytes <= _LARGEST_COPIED_ARRAY_BYTES)
+    if type(items) in (enumerate, zip, _SequenceIterator):
+        sources = items.__reduce__()[1]
+        return all(map(_is_at_hand, sources[:1] if type(items) is enumerate else sources))
+    return isinstance(items, _COLLECTIONS) or type(items) in _ITERATORS_OF_COLLECTIONS
 
 
 def _plain_copy(items: Any) -> Iterable[Any] | None:

@@ -32,6 +32,9 @@ from tenure.exceptions import StateError
 _MISSING: Any = object()
 _REMEDY = "Pass it to the calls as an argument, or make a new pool after changing it."
 
+_earlier: dict[tuple[str, str], object] = {}
+"""See `Copy.load_initializer`."""
+
 
 class Piece:
     def __init__(self, parcel: Parcel, needs: "dict[int, Piece]") -> None:
@@ -119,8 +122,13 @@ class Copy:
             for piece in new_pieces:  # Only now are their classes whole.
                 piece.finish_loading()
 
-    def load_initializer(self, state: State, number: int) -> Piece:
-        piece: Piece = self.update(state, number)
+    def load_initializer(self, state: State, number: int, earlier: dict[tuple[str, str], object]) -> Piece:
+        """It is given `earlier` in place of what those variables of modules have now."""
+        _earlier.update(earlier)
+        try:
+            piece: Piece = self.update(state, number)
+        finally:
+            _earlier.clear()
         self._of_initializer = {variable[:2] for variable in state.variables}
         return piece
 
@@ -259,6 +267,8 @@ class _Unpickler(pickle.Unpickler):
         if isinstance(place, str):
             return stand_ins.nan_of(place)
         if isinstance(place, ModulesObject):
+            if place in _earlier:
+                return _earlier[place]
             self.of_modules.append(references.value_at(*place))
             return self.of_modules[-1]
         if isinstance(place, ModulesPart):

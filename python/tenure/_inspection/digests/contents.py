@@ -277,6 +277,9 @@ class Contents:
         attributes = [*chain(*named)]
         read = libraries.reader_for(kind)
         own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
+        # A subclass's reducer may leave out some of its base's state, which a task can change all the same.
+        if read is None and not self.scope.is_for_calls:
+            own += libraries.state_of_base(obj, layout.native_base)
         return [kind, len(attributes), *attributes, *own]
 
     def can_read(self, value: object) -> bool:

@@ -61,6 +61,22 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
     return _READERS.get(name_of_class(kind))
 
 
+def state_of_base(obj: Any, base: type) -> list[object]:
+    """What its native base shows of it, if a subclass has another reducer. An array is read in any case."""
+    kind, names = type(obj), ("__reduce_ex__", "__reduce__", "__getstate__")
+    if base is object or is_array(base) or all(getattr(kind, it) is getattr(base, it) for it in names):
+        return []
+    if (read := reader_for(base)) is not None:
+        return read(obj)
+    parts: list[Any] = []
+    for name in filter(namespace_of(base).__contains__, names):
+        with contextlib.suppress(Exception):  # The base cannot be pickled, which is why it has a subclass.
+            parts.append(getattr(base, name)(obj, *[4] * (name == "__reduce_ex__")))
+    for part in parts:
+        parts += part if type(part) is tuple else ()
+    return [it for it in parts if type(it) in (bool, bytes, float, int, str)]
+
+
 def has_registered_reducer(kind: type) -> bool:
     return type(kind).__hash__ is not None and kind in REGISTERED
 
