@@ -12,7 +12,7 @@ It is no regression: 1acf5991 does the same. The standard pool also reads the fu
 
 ## Fix
 
-`imap` copies at once whatever it can read without running the program's code or waiting: a collection, an array of up to 64 MiB, an iterator over one of those, and `zip` or `enumerate` of such iterators.
+If the function has objects of its own, `imap` copies at once whatever it can read without running the program's code or waiting: a collection, an array of up to 64 MiB, an iterator over one of those, and `zip` or `enumerate` of such iterators.
 
 For any other iterator, such as a generator, the function is still read with each chunk of objects. That is the moment at which the standard pool reads it, and a program may rely on it: a generator may fill the table that the function looks in. A function that was copied at the start would miss those entries.
 
@@ -22,4 +22,4 @@ For any other iterator, such as a generator, the function is still read with eac
 
 ## Cost
 
-`imap` over such an iterator returns only once it has copied all the items, as it does for a list.
+With such a function, `imap` over such an iterator returns only once it has copied all the items, as it does for a list.

@@ -17,6 +17,7 @@ from concurrent.futures import CancelledError
 from multiprocessing import TimeoutError
 from multiprocessing import pool as _standard
 from multiprocessing.pool import AsyncResult, IMapIterator
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._api import futures, session
@@ -380,11 +381,12 @@ class Pool(_standard.Pool):
         return self._map_async(labelled, items, mapper, chunksize, *callbacks)
 
     def _imap(self, kind: Any, func: Callable[[Any], Any], iterable: Iterable[Any], chunksize: int) -> Any:
-        """A collection is copied at once, even through an iterator. Any other is read while the calls run."""
+        """A collection is copied at once. Most other iterables are read while the earlier calls run."""
         self._check_running()
         _check_chunksize(chunksize)
         workers, plain = self._workers, _plain_copy(iterable)
-        is_at_hand = plain is not None or _is_at_hand(iterable)
+        is_at_hand = plain is not None or isinstance(iterable, _COLLECTIONS)
+        is_at_hand = is_at_hand or (_has_own_objects(func) and _is_at_hand(iterable))
         are_plain = plain is not None or type(iterable) in _SOURCES_OF_ATOMS
         may_wait = not is_at_hand and not are_plain
         stream = chunks.Stream(workers, func, are_plain=are_plain, may_wait_for_objects=may_wait)
@@ -402,6 +404,15 @@ def _check_chunksize(chunksize: int) -> None:
     """With less, the standard `map` calls nothing and returns a list of `None`."""
     if chunksize < 1:
         raise ValueError(f"chunksize must be at least 1, not {chunksize}.")
+
+
+def _has_own_objects(function: Callable[..., Any]) -> bool:
+    """As a method or a `partial` has. Those go in one pickle with each chunk, and may change meanwhile."""
+    if isinstance(function, FunctionType):
+        return function.__closure__ is not None or (
+            "<" in function.__qualname__ and bool(function.__defaults__)
+        )
+    return not isinstance(function, type) and not isinstance(getattr(function, "__self__", None), ModuleType)
 
 
 def _is_at_hand(items: Any) -> bool:
