@@ -12,8 +12,10 @@ It is a regression of aa8a6bdd. In two runs each, a small `imap` took 370 to 450
 
 ## Fix
 
-It is narrowed. An open file and an iterator over a range yield no code, so no variable is kept or watched for them. Any other iterator may yield an object whose code uses a large global, and without the watch that call would get a later value with no error, which was ray-83. That bug was worse, so the watch stays. The case with a generator is expected to fail.
+It is narrowed. An open file and an iterator over a range yield no code, so no variable is kept or watched for them. Nor is a large one watched if the iterator leads only to built-in data, as a generator over a list of numbers does. If the script then puts an object into that list, and its code needs such a variable, the call raises `StateError`.
+
+Any other iterator may yield an object whose code uses a large global, and without the watch that call would get a later value with no error, which was ray-83. That bug was worse, so the watch stays for a generator that names a function, a class or a module, or that has over 20,000 objects.
 
 ## Test
 
-`imap_does_not_read_a_large_global_that_no_call_uses`, in `tests/connectors/test_what_a_pool_copies.py`.
+`imap_does_not_read_a_large_global_that_no_call_uses`, in `tests/connectors/test_what_a_pool_copies.py`. Its case with a generator that names a function is expected to fail. `may_bring_code_that_uses_a_large_global` has the iterators that must keep the watch.

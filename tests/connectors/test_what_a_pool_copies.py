@@ -3,7 +3,7 @@
 import pytest
 
 OPEN_CASES = {
-    "test_imap_does_not_read_a_large_global_that_no_call_uses[(lambda items: (it for it in items))]": "ripple-8",
+    "test_imap_does_not_read_a_large_global_that_no_call_uses[(lambda items: (step and it for it in items))]": "ripple-8",
 }
 
 HEAD = """
@@ -155,7 +155,10 @@ with Pool(2) as pool:
     assert script(HEAD + source).succeed() == "6\n"
 
 
-@pytest.mark.parametrize("shape", ["iter", "list", "(lambda items: (it for it in items))"])
+@pytest.mark.parametrize(
+    "shape",
+    ["iter", "list", "(lambda items: (it for it in items))", "(lambda items: (step and it for it in items))"],
+)
 def test_imap_does_not_read_a_large_global_that_no_call_uses(script, shape):
     source = f"""
 RESULTS = []
@@ -256,3 +259,30 @@ with Pool(2) as pool:
     print(sum(pool.imap(table.__getitem__, table.load())))
 """
     assert script(HEAD + source).succeed() == "435\n"
+
+
+@pytest.mark.parametrize(
+    "items",
+    [
+        "(size for _ in 'a')",
+        "(lambda: len(ROWS) for _ in 'a')",
+        "iter([size])",
+        "rows()",
+        "map(eval, ['size'])",
+    ],
+)
+def test_an_item_of_an_iterator_may_bring_code_that_uses_a_large_global(script, items):
+    source = f"""
+ROWS = [[it] for it in range(100_000)]
+
+def size():
+    return len(ROWS)
+
+def rows():
+    import __main__
+    yield getattr(__main__, "si" + "ze")
+
+with Pool(2) as pool:
+    print(*pool.imap(lambda it: it(), {items}))
+"""
+    assert script(HEAD + source).succeed() == "100000\n"

@@ -73,9 +73,12 @@ class Stream:
     """One function for chunks of items that come later. Each call has the state that the caller has now."""
 
     def __init__(
-        self, executor: Executor, function: Function, *, are_plain: bool, may_wait_for_objects: bool
+        self, executor: Executor, function: Function, *, are_plain: bool, later_items: object
     ) -> None:
-        """`are_plain` says that the items are numbers, text, or private arrays of those."""
+        """`are_plain` says that the items are numbers, text, or private arrays of those.
+
+        `later_items` is the iterable if it may yield objects after the caller has gone on, or else `None`.
+        """
         self._executor, self._function, self._earlier = executor, function, None
         self._dump: Callable[[Any], bytes | None] = pickle.dumps if are_plain else pickle_built_in
         self._first: Call | Exception
@@ -83,7 +86,8 @@ class Stream:
             executor._check_session()
             self._first = executor._pack(functools.partial(_run_on_pickled, function), function)
             self._first.hold(is_next=True)
-            self._earlier = executor._pool.keep_variables(self._first) if may_wait_for_objects else None
+            if later_items is not None:
+                self._earlier = executor._pool.keep_variables(self._first, later_items)
         except Exception as error:
             self._first = error
 

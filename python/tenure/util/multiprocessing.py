@@ -388,8 +388,8 @@ class Pool(_standard.Pool):
         is_at_hand = plain is not None or isinstance(iterable, _COLLECTIONS)
         is_at_hand = is_at_hand or (_has_own_objects(func) and _is_at_hand(iterable))
         are_plain = plain is not None or type(iterable) in _SOURCES_OF_ATOMS
-        may_wait = not is_at_hand and not are_plain
-        stream = chunks.Stream(workers, func, are_plain=are_plain, may_wait_for_objects=may_wait)
+        later_items = None if is_at_hand or are_plain else iterable
+        stream = chunks.Stream(workers, func, are_plain=are_plain, later_items=later_items)
         if plain is None and is_at_hand:
             packed = _draining(collections.deque(_pack_each(stream, iterable, chunksize, is_next=False)))
         else:

@@ -4,13 +4,17 @@ Nothing says which variables those items' code will use. So every variable that 
 classes mention is pickled at once, and is sent only if a call needs it. A large one is only watched, since
 it is often just the source of the items, and a call that needs it raises if it has changed in place.
 So is one that the job's own reducers would pickle, since those may change an object that no call uses.
+
+To watch a large one means to read it. That is left out if the iterator has only plain data, and a call that
+needs such a variable all the same then raises.
 """
 
 import contextlib
+import functools
 import sys
 import traceback
-from collections.abc import Container, Iterable, Iterator
-from types import CodeType
+from collections.abc import Container, Iterable, Iterator, Sized
+from types import CellType, CodeType, FrameType, FunctionType, GeneratorType
 from typing import Any
 
 from tenure._connectors.script.caller import Piece, Script, is_local
@@ -19,7 +23,7 @@ from tenure._inspection import reach
 from tenure._inspection.digests import libraries
 from tenure._interpreter.bytecode import names_in
 from tenure._interpreter.main_module import script_globals
-from tenure._native import is_smaller_than
+from tenure._native import ObjectRef, is_smaller_than
 from tenure._values.watch import Watch, _has_hooks
 from tenure.exceptions import StateError
 
@@ -27,14 +31,18 @@ Key = tuple[int, str]
 """The `id` of a variable's holder, and its name."""
 
 _MOST_OBJECTS, _MOST_BYTES = 20_000, 1 << 20
+_LOOK_UPS = {"__import__", "eval", "exec", "getattr", "globals", "vars"}
 
 
 class EarlierVariables:
-    def __init__(self, script: Script, of_function: Container[Key], last: "EarlierVariables | None") -> None:
+    def __init__(
+        self, script: Script, of_function: Container[Key], items: object, last: "EarlierVariables | None"
+    ) -> None:
         """It follows the packing of the function. `last` has watches that may serve again."""
         self._script, self._pieces = script, script.sent_among(of_function)
-        self._large: dict[Key, tuple[object, Watch]] = {}
-        self._changed = set[Key]()
+        self._large: dict[Key, tuple[object, Watch | None]] = {}
+        self._changed, self._unwatched = set[Key](), set[Key]()
+        may_yield_code = functools.cache(lambda: _may_yield_code(items))
         for holder, name, value in _mentioned_variables():
             if (key := (id(holder), name)) in self._pieces or is_local(holder, name):
                 continue
@@ -44,7 +52,10 @@ class EarlierVariables:
                     self._pieces[key] = script.piece_for(holder, name, value)
                 continue
             known, watch = (last._large if last else {}).get(key, (None, None))
-            if watch is None or known is not value or watch.has_changed():
+            if not may_yield_code():
+                watch = watch if known is value else None  # It may serve the next `imap`.
+                self._unwatched.add(key)
+            elif watch is None or known is not value or watch.has_changed():
                 watch = _watch(value)
             self._large[key] = value, watch
 
@@ -54,9 +65,10 @@ class EarlierVariables:
             if key not in self._large:
                 return self._script.piece_for(holder, name, value)
             value, watch = self._large[key]
-            if watch.has_changed():
+            if watch is None or key in self._unwatched or watch.has_changed():
+                has = "may have" if key in self._unwatched else "has"
                 raise StateError._about(
-                    f"{name} has changed since imap was called, and its items' code uses it. It was not "
+                    f"{name} {has} changed since imap was called, and its items' code uses it. It was not "
                     "copied in advance, since it is large or has its own way to be pickled. Pass the items "
                     "as a list, or use map_async.",
                     name,
@@ -69,6 +81,41 @@ class EarlierVariables:
             else:  # It has turned out to share objects with a module or with another variable.
                 self._pieces[key] = self._script.new_piece(piece.value, name), assignments
         return self._pieces[key]
+
+
+def _may_yield_code(iterator: object) -> bool:
+    """False if it leads only to built-in data and iterators, and to generators that bring no code."""
+    pending: list[Any] = [iterator]
+    seen = set[int]()
+    for it in pending:
+        if id(it) in seen or (reach.is_constant(kind := type(it)) and kind is not ObjectRef):
+            continue
+        seen.add(id(it))
+        if isinstance(it, GeneratorType) and it.gi_frame is not None:
+            names, namespace = names_in(it.gi_code), it.gi_frame.f_globals
+            if CodeType in map(type, it.gi_code.co_consts) or any(
+                name in sys.modules or name in _LOOK_UPS for name in names
+            ):
+                return True
+            pending += (namespace[name] for name in names if name in namespace)
+            pending += it.gi_frame.f_locals.values()
+            pending += (part for part in reach.parts_of(it) if type(part) not in (FunctionType, FrameType))
+        elif kind is getattr(sys.modules.get("numpy"), "ndarray", None):
+            if it.dtype.hasobject:
+                return True
+        elif kind in (CellType, dict, frozenset, list, set, tuple) or _is_a_native_iterator(kind):
+            if isinstance(it, Sized) and len(it) > _MOST_OBJECTS:
+                return True
+            pending += reach.parts_of(it)
+        else:
+            return True
+        if len(pending) > _MOST_OBJECTS:
+            return True
+    return False
+
+
+def _is_a_native_iterator(kind: type) -> bool:
+    return kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__next__")
 
 
 def _has_any_change(piece: Piece) -> bool:
