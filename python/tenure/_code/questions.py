@@ -24,7 +24,6 @@ _MOST_NAMES = 1000
 _SAFE_SUBJECTS = {
     "first_draw",
     "first_run_of_command",
-    "handed_back",
     "has_data",
     "has_imported",
     "import_variables",
