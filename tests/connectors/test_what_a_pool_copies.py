@@ -268,7 +268,7 @@ with Pool(2) as pool:
         "(lambda: len(ROWS) for _ in 'a')",
         "iter([size])",
         "rows()",
-        "map(eval, ['size'])",
+        "map(globals().get, ['size'])",
     ],
 )
 def test_an_item_of_an_iterator_may_bring_code_that_uses_a_large_global(script, items):
