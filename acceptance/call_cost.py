@@ -1,6 +1,6 @@
 """The CPU time that a call takes in its caller and in its worker, with no state and beside large state.
 
-    python call_cost.py               # Each shape of call, and then each kind of state.
+    python call_cost.py               # Each shape of call, the main job, and then each kind of state.
     python call_cost.py --container   # With userfaultfd forbidden by a filter, as Docker's default does.
 
 Each case has its own process, and checks every answer. A figure is the median of its rounds, in microseconds.
@@ -19,6 +19,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import tenure
@@ -85,6 +86,21 @@ def time_shapes(count: int = 20_000) -> None:
     print()
 
 
+def time_main_job(scenarios: int = 1500) -> None:
+    """The calls before its first `get`, beside the modules that `bench.py` imports."""
+    risk, _ = map(importlib.import_module, ("risk", "bench"))
+    rounds, read_at = [], list[float]()
+    runtime = SimpleNamespace(
+        remote=tenure.remote, get=lambda it: read_at.append(time.thread_time()) or tenure.get(it)
+    )
+    for seed in range(ROUNDS):
+        night = risk.plan(seed, scenarios, task_ms=0.01, largest_bytes=8 * risk.KIB)
+        start, answer = time.thread_time(), risk.run(runtime, "tenure", night, None)
+        rounds.append((read_at[-2] - start) / (risk.task_count(night) - scenarios) * 1e6)
+        assert answer == risk.reference(night, 2, risk.skip)[0]
+    print(f"main job {statistics.median(rounds):.2f}")
+
+
 def time_beside(state: str, folder: str, count: int = 200) -> None:
     Path(folder, "state.py").write_text(STATES[state])
     sys.path.insert(0, folder)
@@ -98,22 +114,25 @@ def time_beside(state: str, folder: str, count: int = 200) -> None:
     print(f"{state}: caller {statistics.median(callers):.0f}, worker {statistics.median(workers):.0f}")
 
 
+WITHOUT_STATE: dict[str, Callable[[], None]] = {"shapes": time_shapes, "main-job": time_main_job}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--container", action="store_true")
-    parser.add_argument("--case", choices=["shapes", *STATES], help=argparse.SUPPRESS)
+    parser.add_argument("--case", choices=[*WITHOUT_STATE, *STATES], help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.container:
         forbid_userfaultfd()
     if options.case is None:
-        for case in "shapes", *STATES:
+        for case in *WITHOUT_STATE, *STATES:
             subprocess.run([sys.executable, "-Wignore", __file__, "--case", case], check=True)
         return
-    tenure.init(num_cpus=2 if options.case == "shapes" else 1)
+    tenure.init(num_cpus=2 if options.case in WITHOUT_STATE else 1)
     with tempfile.TemporaryDirectory() as folder:
-        time_shapes() if options.case == "shapes" else time_beside(options.case, folder)
+        WITHOUT_STATE[options.case]() if options.case in WITHOUT_STATE else time_beside(options.case, folder)
         tenure.shutdown()
 
 

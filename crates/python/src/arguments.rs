@@ -49,7 +49,7 @@ pub fn encode(
     lineage: impl FnOnce() -> PyResult<Option<u64>>,
 ) -> PyResult<Encoded> {
     let py = args.py();
-    let named: Vec<_> = kwargs.iter().collect();
+    let named: Vec<_> = if kwargs.is_empty() { Vec::new() } else { kwargs.iter().collect() };
     let keywords: Vec<_> =
         named.iter().map(|(name, _)| name.cast::<PyString>()?.to_str()).collect::<PyResult<_>>()?;
     let positional: SmallVec<[_; 8]> = args.iter().collect();
@@ -57,7 +57,9 @@ pub fn encode(
     let mut recipes = Vec::new();
     for argument in positional.iter().chain(named.iter().map(|(_, argument)| argument)) {
         slots.push(if let Ok(handle) = argument.cast_exact::<ObjectRef>() {
-            holds::load_again(py, [handle.get()], None)?;
+            if handle.get().is_unanswered() {
+                holds::load_again(py, [handle.get()], None)?;
+            }
             match handle.get().mention()? {
                 Mention::Live(id) => {
                     inputs.push(id);

@@ -2,37 +2,44 @@
 
 #![allow(unsafe_code)]
 
+mod blocks;
 mod layout;
 mod pages;
 mod scan;
 
+use std::cell::{Ref, RefMut};
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 
-use self::layout::Layouts;
+use self::layout::{Extent, Layouts};
 pub use self::pages::{Look, stop_watching as stop_watching_pages};
 use self::scan::{Scan, Search, Span};
+use crate::gil_cell::GilCell;
 
 /// The parts that some objects had: what the collector sees of each, and a dict's keys too.
-#[pyclass(module = "tenure._native")]
+#[pyclass(module = "tenure._native", frozen)]
 #[derive(Default)]
 pub struct Parts {
+    known: GilCell<Known>,
+    /// Made at a check that has found no change.
+    scan: GilCell<Option<Box<Scan>>>,
+}
+
+#[derive(Default)]
+struct Known {
     holders: Vec<Holder>,
     /// The first holder's parts, then the second's, and so on. They are kept so that no address is used again.
     parts: Vec<Py<PyAny>>,
-    /// Made at a check that has found no change.
-    scan: Mutex<Option<Box<Scan>>>,
 }
 
-type Former<'a> = (usize, &'a Py<PyAny>, usize, Vec<&'a Py<PyAny>>);
+type Former = (usize, Py<PyAny>, usize, Vec<Py<PyAny>>);
 
 struct Holder {
     object: Py<PyAny>,
@@ -56,54 +63,54 @@ impl Parts {
     #[new]
     fn new(objects: Bound<'_, PyTuple>) -> PyResult<Self> {
         Layouts::prepare(objects.py())?;
-        let mut parts = Self::default();
+        let parts = Self::default();
         objects.iter().for_each(|object| parts.add(0, &object));
         Ok(parts)
     }
 
-    pub fn add(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
-        let (py, mut holder, first) = (object.py(), Holder::of(object, tag), self.parts.len());
+    pub fn add(&self, tag: usize, object: &Bound<'_, PyAny>) {
+        let (py, mut holder) = (object.py(), Holder::of(object, tag));
+        let known = &mut *self.known_to_extend(py);
+        let first = known.parts.len();
         holder.visit(py, &mut |part| {
             // SAFETY: its holder has a reference to it.
-            self.parts.push(unsafe { Bound::from_borrowed_ptr(py, part) }.unbind());
+            known.parts.push(unsafe { Bound::from_borrowed_ptr(py, part) }.unbind());
             true
         });
-        holder.parts = first..self.parts.len();
-        self.holders.push(holder);
-        *self.scan.get_mut() = None;
+        holder.parts = first..known.parts.len();
+        known.holders.push(holder);
     }
 
     /// For an exact `numpy.ndarray` whose memory is no mapped file.
-    fn add_array(this: &Bound<'_, Self>, tag: usize, array: &Bound<'_, PyAny>) -> PyResult<()> {
-        let py = array.py();
-        if !array.get_type().is(py.import("numpy")?.getattr("ndarray")?) {
-            return Err(PyTypeError::new_err("Only an array has such a footprint."));
-        }
-        let (dtype, item_bytes) = (array.getattr("dtype")?, array.getattr("itemsize")?.extract()?);
+    fn add_array(&self, tag: usize, array: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (item_bytes, dtype) = (item_bytes_of(array)?, array.getattr("dtype")?);
         let has_objects = dtype.getattr("hasobject")?.is_truthy()?;
         // SAFETY: it is an array, and no Python code runs while its memory is read.
-        let memory = unsafe {
-            let spans = layout::extents_of_array(array, item_bytes).into_iter().flat_map(Span::over);
-            spans.map(|it| (it, it.hash())).collect()
-        };
+        let memory = unsafe { hashes_of(layout::extents_of_array(array, item_bytes)) };
         // The memory has the addresses of these, so they must not be used again.
         let cells = has_objects.then(|| array.call_method0("tolist")).transpose()?;
         let kept = [dtype, array.getattr("base")?].into_iter().chain(cells).map(Bound::unbind);
-        let this = &mut *this.try_borrow_mut()?;
-        let first = this.parts.len();
-        this.parts.extend(kept);
-        let (parts, memory) = (first..this.parts.len(), Some(Arc::new(memory)));
-        this.holders.push(Holder { parts, memory, ..Holder::of(array, tag) });
-        *this.scan.get_mut() = None;
+        let known = &mut *self.known_to_extend(array.py());
+        let first = known.parts.len();
+        known.parts.extend(kept);
+        known.holders.push(Holder { parts: first..known.parts.len(), memory, ..Holder::of(array, tag) });
         Ok(())
     }
 
-    /// For a native object that has its whole state in its own fields, as a decimal context does.
-    fn add_fields(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
-        // SAFETY: the fields last as long as the object.
-        let memory = Span::over(layout::fields_of(object)).map(|it| (it, unsafe { it.hash() })).collect();
-        self.holders.push(Holder { memory: Some(Arc::new(memory)), ..Holder::of(object, tag) });
-        *self.scan.get_mut() = None;
+    /// For a native object that has its whole state in its own fields, as a decimal context does, and in the memory of
+    /// these arrays. That memory must last for as long as the fields stay the same, so it is read after them.
+    #[pyo3(signature = (tag, object, *views))]
+    fn add_fields(&self, tag: usize, object: &Bound<'_, PyAny>, views: &Bound<'_, PyTuple>) -> PyResult<()> {
+        let mut extents = vec![layout::fields_of(object)];
+        for view in views {
+            let item_bytes = item_bytes_of(&view)?;
+            // SAFETY: it is an array.
+            extents.extend(unsafe { layout::data_of_array(&view, item_bytes) });
+        }
+        // SAFETY: the fields last as long as the object, and the caller vouches for the rest.
+        let memory = unsafe { hashes_of(extents) };
+        self.known_to_extend(object.py()).holders.push(Holder { memory, ..Holder::of(object, tag) });
+        Ok(())
     }
 
     fn have_changed(&self, py: Python<'_>) -> bool {
@@ -111,13 +118,14 @@ impl Parts {
     }
 
     /// How many holders the scan covered at the last check.
-    fn scanned_count(&self) -> usize {
-        self.scan.lock().as_ref().map_or(0, |it| self.holders.len() - it.uncovered_count())
+    fn scanned_count(&self, py: Python<'_>) -> usize {
+        let scan = self.scan.get(py).borrow();
+        scan.as_ref().map_or(0, |it| self.known(py).holders.len() - it.uncovered_count())
     }
 
     /// Whether checks read only the pages that the kernel reports as written.
-    fn watches_pages(&self) -> bool {
-        self.scan.lock().as_ref().is_some_and(|it| it.watches_pages())
+    fn watches_pages(&self, py: Python<'_>) -> bool {
+        self.scan.get(py).borrow().as_ref().is_some_and(|it| it.watches_pages())
     }
 
     #[staticmethod]
@@ -126,19 +134,19 @@ impl Parts {
     }
 
     /// Each holder's tag, with the number of its parts.
-    fn sizes(&self) -> Vec<(usize, usize)> {
-        self.holders.iter().map(|holder| (holder.tag, holder.parts.len())).collect()
+    fn sizes(&self, py: Python<'_>) -> Vec<(usize, usize)> {
+        self.known(py).holders.iter().map(|holder| (holder.tag, holder.parts.len())).collect()
     }
 
     pub fn changed_tags(&self, py: Python<'_>) -> Vec<usize> {
-        self.changed_holders(py).map(|it| it.tag).collect()
+        self.for_changed_holders(py, |_, it| it.tag)
     }
 
     /// Each holder that has changed, with its tag, and the length and the parts that it had.
-    fn changed(&self, py: Python<'_>) -> Vec<Former<'_>> {
-        self.changed_holders(py)
-            .map(|it| (it.tag, &it.object, it.length, self.parts[it.parts.clone()].iter().collect()))
-            .collect()
+    fn changed(&self, py: Python<'_>) -> Vec<Former> {
+        self.for_changed_holders(py, |known, it| {
+            (it.tag, it.object.clone_ref(py), it.length, known.parts_of(py, it).collect())
+        })
     }
 
     /// A copy without the holders that have one of these tags.
@@ -148,44 +156,61 @@ impl Parts {
     }
 
     fn __traverse__(&self, visit: pyo3::PyVisit<'_>) -> Result<(), pyo3::PyTraverseError> {
-        let holders = self.holders.iter().flat_map(|holder| [&holder.object, &holder.class]);
-        holders.chain(&self.parts).try_for_each(|object| visit.call(object))
+        let Ok(known) = self.known.while_collecting(&visit).try_borrow() else { return Ok(()) };
+        let holders = known.holders.iter().flat_map(|holder| [&holder.object, &holder.class]);
+        holders.chain(&known.parts).try_for_each(|object| visit.call(object))
     }
 }
 
 impl Parts {
     pub fn filtered(&self, py: Python<'_>, is_kept: impl Fn(usize) -> bool) -> Self {
-        let mut kept = Self::default();
-        for holder in self.holders.iter().filter(|it| is_kept(it.tag)) {
+        let (known, mut kept) = (self.known(py), Known::default());
+        for holder in known.holders.iter().filter(|it| is_kept(it.tag)) {
             let (object, class) = (holder.object.clone_ref(py), holder.class.clone_ref(py));
             let parts = kept.parts.len()..kept.parts.len() + holder.parts.len();
             kept.holders.push(Holder { object, class, parts, memory: holder.memory.clone(), ..*holder });
-            kept.parts.extend(self.parts[holder.parts.clone()].iter().map(|part| part.clone_ref(py)));
+            kept.parts.extend(known.parts_of(py, holder));
         }
-        kept
+        Self { known: GilCell::new(kept), scan: GilCell::default() }
     }
 
     /// It runs no Python code, so no other thread runs meanwhile.
     pub fn differ(&self, py: Python<'_>, look: &mut Look) -> bool {
-        let mut scan = self.scan.lock();
+        let (known, mut scan) = (self.known(py), self.scan.get(py).borrow_mut());
         if let Some(scan) = scan.as_mut().filter(|it| !it.is_worn()) {
-            return scan.search(look, &mut self.search(py, true)).is_break();
+            return scan.search(look, &mut known.search(py, true)).is_break();
         }
-        let have_changed = self.holders.iter().any(|it| it.has_changed(py, &self.parts));
-        *scan = (!have_changed).then(|| Box::new(self.new_scan(py)));
+        let have_changed = known.holders.iter().any(|it| it.has_changed(py, &known.parts));
+        *scan = (!have_changed).then(|| Box::new(known.new_scan(py)));
         have_changed
     }
 
-    fn changed_holders(&self, py: Python<'_>) -> impl Iterator<Item = &Holder> {
-        let mut search = self.search(py, false);
-        let mut numbers: Vec<usize> = if let Some(scan) = &mut *self.scan.lock() {
+    fn for_changed_holders<T>(&self, py: Python<'_>, describe: impl Fn(&Known, &Holder) -> T) -> Vec<T> {
+        let known = self.known(py);
+        let mut search = known.search(py, false);
+        let mut numbers: Vec<usize> = if let Some(scan) = &mut *self.scan.get(py).borrow_mut() {
             _ = scan.search(&mut Look::default(), &mut search);
             search.found.into_iter().map(|it| it as usize).collect()
         } else {
-            (0..self.holders.len()).filter(|&it| (search.has_changed)(it)).collect()
+            (0..known.holders.len()).filter(|&it| (search.has_changed)(it)).collect()
         };
         numbers.sort_unstable();
-        numbers.into_iter().map(|it| &self.holders[it])
+        numbers.into_iter().map(|it| describe(&known, &known.holders[it])).collect()
+    }
+
+    fn known<'a>(&'a self, py: Python<'a>) -> Ref<'a, Known> {
+        self.known.get(py).borrow()
+    }
+
+    fn known_to_extend<'a>(&'a self, py: Python<'a>) -> RefMut<'a, Known> {
+        self.scan.get(py).take();
+        self.known.get(py).borrow_mut()
+    }
+}
+
+impl Known {
+    fn parts_of(&self, py: Python<'_>, holder: &Holder) -> impl Iterator<Item = Py<PyAny>> {
+        self.parts[holder.parts.clone()].iter().map(move |part| part.clone_ref(py))
     }
 
     fn search(&self, py: Python<'_>, stops_at_the_first: bool) -> Search<impl Fn(usize) -> bool> {
@@ -283,6 +308,21 @@ impl Holder {
                 .is_none_or(|traverse| traverse(object, forward::<F>, ptr::from_mut(visit).cast()) == 0)
         }
     }
+}
+
+/// It fails for all but an exact `numpy.ndarray`.
+fn item_bytes_of(array: &Bound<'_, PyAny>) -> PyResult<usize> {
+    if !array.get_type().is(array.py().import("numpy")?.getattr("ndarray")?) {
+        return Err(PyTypeError::new_err("Only an array has such a footprint."));
+    }
+    array.getattr("itemsize")?.extract()
+}
+
+/// # Safety
+/// The memory is allocated.
+unsafe fn hashes_of(extents: Vec<Extent>) -> Option<Arc<Vec<(Span, u64)>>> {
+    // SAFETY: the caller vouches for it.
+    Some(Arc::new(extents.into_iter().flat_map(Span::over).map(|it| (it, unsafe { it.hash() })).collect()))
 }
 
 /// It runs no `__len__` of a subclass.

@@ -3,11 +3,10 @@
 //! The package adds a shortcut after it has made a call whose arguments were all plain values and handles. Its signs stand
 //! for all that the checks read, apart from the call's shape and the records of its handles, which the shortcut compares.
 
+use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{iter, mem};
 
-use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
@@ -17,6 +16,7 @@ use tenure_core::OwnerId;
 use crate::actors::MethodTemplate;
 use crate::client::Client;
 use crate::doubt;
+use crate::gil_cell::GilCell;
 use crate::handle::ObjectRef;
 use crate::signs::Signs;
 use crate::template::Template;
@@ -31,8 +31,7 @@ type Object<'py> = Bound<'py, PyAny>;
 #[pyclass(frozen, module = "tenure._native")]
 #[derive(Default)]
 pub struct Shortcuts {
-    /// It is held only for a moment, and with the GIL.
-    known: Mutex<Arc<[Arc<Shortcut>]>>,
+    known: GilCell<Arc<[Arc<Shortcut>]>>,
     miss_count: AtomicUsize,
 }
 
@@ -102,7 +101,8 @@ impl Shortcuts {
             records,
             signs,
         });
-        self.replace(iter::once(shortcut).chain(self.all().iter().cloned()).take(MOST_SHORTCUTS).collect());
+        let (py, known) = (args.py(), self.all(args.py()));
+        self.replace(py, iter::once(shortcut).chain(known.iter().cloned()).take(MOST_SHORTCUTS).collect());
         Ok(())
     }
 
@@ -117,12 +117,12 @@ impl Shortcuts {
         life: Option<&ObjectRef>,
     ) -> PyResult<Object<'py>> {
         let py = args.py();
-        let known = self.all();
+        let known = self.all(py);
         let (Some(client), Some(shortcut)) = (client, find(&known, template, args, kwargs)?) else {
             return Ok(py.NotImplemented().into_bound(py));
         };
         if shortcut.defined_in != client.session.owner || shortcut.signs.get().have_changed(py)? {
-            self.replace(known.iter().filter(|it| !Arc::ptr_eq(it, shortcut)).cloned().collect());
+            self.replace(py, known.iter().filter(|it| !Arc::ptr_eq(it, shortcut)).cloned().collect());
             return Ok(py.NotImplemented().into_bound(py));
         }
         if let Some(life) = life {
@@ -137,28 +137,27 @@ impl Shortcuts {
         Ok(handles)
     }
 
-    fn clear(&self) {
-        self.replace(Arc::default());
+    fn clear(&self, py: Python<'_>) {
+        self.replace(py, Arc::default());
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
-        let Some(known) = self.known.try_lock() else { return Ok(()) };
+        let known = self.known.while_collecting(&visit).borrow();
         known.iter().try_for_each(|it| visit.call(&it.signs))
     }
 
-    fn __clear__(&self) {
-        self.clear();
+    fn __clear__(&self, py: Python<'_>) {
+        self.clear(py);
     }
 }
 
 impl Shortcuts {
-    fn all(&self) -> Arc<[Arc<Shortcut>]> {
-        Arc::clone(&self.known.lock())
+    fn all(&self, py: Python<'_>) -> Arc<[Arc<Shortcut>]> {
+        Arc::clone(&self.known.get(py).borrow())
     }
 
-    fn replace(&self, shortcuts: Arc<[Arc<Shortcut>]>) {
-        let before = mem::replace(&mut *self.known.lock(), shortcuts);
-        drop(before); // Not under the lock, since it may run Python code.
+    fn replace(&self, py: Python<'_>, shortcuts: Arc<[Arc<Shortcut>]>) {
+        drop(self.known.get(py).replace(shortcuts));
     }
 }
 

@@ -96,9 +96,8 @@ impl Graph {
                 continue;
             };
             let mut hold = |it: &Object<'py>| {
-                parts.as_ref().map_or(Ok(()), |parts| {
-                    Ok(parts.try_borrow_mut().map(|mut parts| parts.add(node, it))?)
-                })
+                parts.iter().for_each(|parts| parts.get().add(node, it));
+                Ok(())
             };
             let roots_met = encoder.get().roots_met.load(Relaxed);
             let plain = encoding.parts_of_plain(&object, &mut hold);
@@ -180,7 +179,7 @@ impl Graph {
         if is_whole {
             return Ok((dropped, parts));
         }
-        let kept = parts.try_borrow()?.filtered(py, |node| is_watched[node]);
+        let kept = parts.get().filtered(py, |node| is_watched[node]);
         Ok((dropped, Bound::new(py, kept)?))
     }
 

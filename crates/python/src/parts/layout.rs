@@ -214,25 +214,41 @@ pub unsafe fn extents_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> V
             found.push(Extent::of_words(owner.add(ARRAY_DATA), ARRAY_FLAGS + 1 - ARRAY_DATA));
             owner = *owner.add(ARRAY_BASE).cast::<*const usize>();
         }
-        let rank = *words.add(ARRAY_RANK).cast::<c_int>() as usize;
-        let (mut address, mut bytes) = (*words.add(ARRAY_DATA), item_bytes);
-        if rank > 0 {
-            let [shape, strides] =
-                [ARRAY_SHAPE, ARRAY_STRIDES].map(|it| *words.add(it).cast::<*const isize>());
-            found.extend([shape, strides].map(|it| Extent::of_words(it.cast(), rank)));
-            for (&length, stride) in
-                slice::from_raw_parts(shape, rank).iter().zip(slice::from_raw_parts(strides, rank))
-            {
-                if length == 0 {
-                    return found;
-                }
-                let reach = (length - 1) * stride;
-                (address, bytes) = (address.wrapping_add_signed(reach.min(0)), bytes + reach.unsigned_abs());
-            }
-        }
-        found.push(Extent { address, bytes });
+        let dimensions = dimensions_of(words).into_iter().filter(|it| !it.is_empty());
+        found.extend(dimensions.map(|it| Extent::of_words(it.as_ptr().cast(), it.len())));
+        found.extend(data_of_array(array, item_bytes));
     }
     found
+}
+
+/// `None` if it has no items.
+///
+/// # Safety
+/// It is a NumPy array.
+pub unsafe fn data_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> Option<Extent> {
+    let words = array.as_ptr().cast::<usize>().cast_const();
+    // SAFETY: as above.
+    let (mut address, [shape, strides]) = unsafe { (*words.add(ARRAY_DATA), dimensions_of(words)) };
+    let mut bytes = item_bytes;
+    for (&length, stride) in shape.iter().zip(strides) {
+        if length == 0 {
+            return None;
+        }
+        let reach = (length - 1) * stride;
+        (address, bytes) = (address.wrapping_add_signed(reach.min(0)), bytes + reach.unsigned_abs());
+    }
+    Some(Extent { address, bytes })
+}
+
+/// An array's shape and its strides.
+unsafe fn dimensions_of<'a>(array: *const usize) -> [&'a [isize]; 2] {
+    // SAFETY: the caller gives a live array.
+    [ARRAY_SHAPE, ARRAY_STRIDES].map(|field| unsafe {
+        match *array.add(ARRAY_RANK).cast::<c_int>() as usize {
+            0 => &[],
+            rank => slice::from_raw_parts(*array.add(field).cast::<*const isize>(), rank),
+        }
+    })
 }
 
 unsafe fn slot(class: *mut ffi::PyTypeObject, slot: c_int) -> *mut c_void {

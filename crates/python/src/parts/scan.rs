@@ -9,21 +9,26 @@ use std::{iter, mem, ptr, slice};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::blocks::Blocks;
 use super::layout::{Extent, WORD};
 use super::pages::{self, Look, PAGE_BYTES, Watch, When, Written};
 
 /// Rough costs. They choose between two exact ways to check, so a wrong one only costs time.
 const WORD_NS: usize = 2;
+const BLOCK_NS: usize = 1;
 const SPAN_NS: usize = 10;
 const BYTES_PER_NS: usize = 16;
 const ASKING_A_HOLDER_NS: usize = 20;
-const ASKING_THE_KERNEL_NS: usize = 1000;
+const ASKING_THE_KERNEL_NS: usize = 2000;
 const BEGINNING_A_WATCH_NS: usize = 500_000;
 /// Making a scan or a watch takes about as long as this many checks.
 const CHECKS_PER_PREPARATION: usize = 12;
 
 /// So many words are compared with no branch, which lets the processor fetch them all at once.
 const WORDS_AT_ONCE: usize = 32;
+
+/// The objects of more words than this are not all in the processor's cache, so blocks would gain little.
+const MOST_WORDS_IN_BLOCKS: usize = 1 << 14;
 
 /// A word that no longer counts is pointed at this.
 static ZERO: u64 = 0;
@@ -107,7 +112,11 @@ pub struct Scan {
     when_to_watch: When,
     /// Whether the words have been put in the order of memory, which suits the prefetcher.
     is_sorted: bool,
-    pages: Option<Pages>,
+    /// The words that count. If these are unchanged, `words` need not be read.
+    blocks: Option<Blocks>,
+    /// How often `words` have been read for want of those.
+    reads_without_blocks: usize,
+    pages: Option<Box<Pages>>,
 }
 
 struct Pages {
@@ -229,7 +238,8 @@ impl Scan {
         self.others.iter().try_for_each(|&it| search.ask(it).map_continue(drop))?;
         self.prepare_if_due(look);
         if let Some(mut pages) = self.pages.take() {
-            let is_quicker = look.has_listed || pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
+            let is_quicker =
+                look.has_listed || pages.watch.asking_ns < self.reading_ns() || self.spent_ns == 0;
             let outcome = if is_quicker {
                 let written = pages.watch.written(look, pages.version, pages.reading_ns);
                 written.map(|it| self.read_written(&mut pages, it, search))
@@ -241,8 +251,16 @@ impl Scan {
                 return outcome;
             }
         }
-        self.spent_ns += self.cost_ns;
+        self.spent_ns += self.reading_ns();
         self.read_all(search)
+    }
+
+    /// The cost of `read_all`.
+    fn reading_ns(&self) -> usize {
+        match &self.blocks {
+            Some(it) => self.cost_ns - WORD_NS * self.words.len() + BLOCK_NS * it.count(),
+            None => self.cost_ns,
+        }
     }
 
     /// Most scans are used only a few times, so each step waits until reading has cost as much as the step will.
@@ -254,11 +272,16 @@ impl Scan {
             (self.words, self.word_holders) = words.into_iter().unzip();
             self.is_sorted = true;
         }
+        if self.reads_without_blocks > CHECKS_PER_PREPARATION && self.words.len() <= MOST_WORDS_IN_BLOCKS {
+            let counted = iter::zip(&self.words, &self.word_holders).filter(|it| !self.others.contains(it.1));
+            let words: Vec<_> = counted.map(|(it, _)| (it.address, it.known)).collect();
+            (self.blocks, self.reads_without_blocks) = (Some(Blocks::of(&words)), 0);
+        }
         let has_paid =
-            self.cost_ns > ASKING_THE_KERNEL_NS && self.spent_ns > BEGINNING_A_WATCH_NS + sorting_ns;
+            self.spent_ns > BEGINNING_A_WATCH_NS + sorting_ns && self.reading_ns() > ASKING_THE_KERNEL_NS;
         if self.when_to_watch == When::Always || (self.when_to_watch == When::IfQuicker && has_paid) {
             self.when_to_watch = When::Never;
-            self.pages = pages::are_available().then(|| self.begin_watch()).flatten();
+            self.pages = pages::are_available().then(|| self.begin_watch()).flatten().map(Box::new);
             *look = Look::default(); // What it has heard leaves out the new pages.
         }
     }
@@ -329,7 +352,11 @@ impl Scan {
     }
 
     fn read_all(&mut self, search: &mut Search<impl Fn(usize) -> bool>) -> ControlFlow<()> {
-        self.read_words(0..self.words.len(), search)?;
+        // SAFETY: see `add_words`.
+        if !self.blocks.as_ref().is_some_and(|it| unsafe { it.are_unchanged() }) {
+            self.reads_without_blocks += usize::from(self.blocks.is_none());
+            self.read_words(0..self.words.len(), search)?;
+        }
         (0..self.spans.len()).try_for_each(|it| self.read_span(it, search))
     }
 
@@ -356,6 +383,7 @@ impl Scan {
             for number in some {
                 if self.words[number].difference() != 0 && !search.ask(self.word_holders[number])? {
                     self.uncover(self.word_holders[number]);
+                    self.blocks = None;
                     self.words[number] = Word { address: ptr::from_ref(&ZERO).expose_provenance(), known: 0 };
                 }
             }

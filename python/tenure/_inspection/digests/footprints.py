@@ -12,7 +12,7 @@ from typing import Any
 
 from tenure._inspection import reach
 from tenure._inspection.digests.layouts import name_of_class, package_of
-from tenure._inspection.digests.libraries import version_of_pandas
+from tenure._inspection.digests.libraries import is_array, version_of_pandas
 from tenure._inspection.digests.scope import module_of, peek
 from tenure._native import Parts
 
@@ -30,6 +30,8 @@ _OF_NUMPY_RANDOM = {
 _WITH_OWN_FIELDS = {"decimal.Context", "itertools.count", "random.Random"}
 """The native classes whose state is in their own fields, and in the objects that those refer to."""
 _WITH_OWN_FIELDS |= {f"numpy.random.{it}" for it in _OF_NUMPY_RANDOM}
+_WITH_OWN_ARRAYS = {"sklearn.tree._tree.Tree"}
+"""The native classes whose state is their fields, and the memory that their state's arrays view."""
 _LOGGERS = {"logging.Logger", "logging.RootLogger"}
 """They are pickled by their names."""
 _BOOKKEEPING = {"BlockValuesRefs", "PyCapsule", "RLock", "lock", "SignalDict", "cython_function_or_method"}
@@ -40,7 +42,7 @@ def may_have_one(kind: type) -> bool:
         return True
     if package_of(kind) == "pandas":
         return version_of_pandas() < _UNKNOWN_PANDAS
-    return (name := name_of_class(kind)) in _WITH_OWN_FIELDS or name in _LOGGERS
+    return (name := name_of_class(kind)) in _WITH_OWN_FIELDS or name in _WITH_OWN_ARRAYS or name in _LOGGERS
 
 
 def add(parts: Parts, tag: int, value: object) -> bool:
@@ -60,6 +62,9 @@ def add(parts: Parts, tag: int, value: object) -> bool:
         elif kind is dict or kind is list or kind is tuple:
             parts.add(tag, it)
             pending += [*it, *it.values()] if kind is dict else it
+        elif name_of_class(kind) in _WITH_OWN_ARRAYS:
+            if not _add_with_own_arrays(parts, tag, it):
+                return False
         elif may_have_one(kind):
             own = vars(it) if kind.__dictoffset__ else {}
             parts.add(tag, it)
@@ -98,6 +103,14 @@ def _add_array(parts: Parts, tag: int, array: Any) -> bool:
     parts.add_array(tag, array)
     kinds = set(map(type, array.ravel("K").tolist())) - _CELLS if array.dtype.hasobject else ()
     return all(map(reach.is_constant, kinds))
+
+
+def _add_with_own_arrays(parts: Parts, tag: int, owner: Any) -> bool:
+    views = [it for it in owner.__getstate__().values() if is_array(type(it))]
+    if not views or any(it.base is not owner for it in views):
+        return False
+    parts.add_fields(tag, owner, *views)
+    return True
 
 
 def has_ordinary_memory(array: Any) -> bool:

@@ -25,8 +25,6 @@ _MOST_PARTS = 100_000
 _NEVER_SHARED = "Boolean", "String"
 """Polars has its own layout for these."""
 _OF_ARROW = {f"pyarrow.lib.{it}" for it in ("Array", "ChunkedArray", "RecordBatch", "Table")}
-_WITH_OWN_ARRAYS = {"sklearn.tree._tree.Tree"}
-"""The native classes whose state is their fields, and the memory that their state's arrays view."""
 
 
 def probe_for(obj: Any, children: Collection[int], contents: Contents) -> Probe | None:
@@ -46,20 +44,7 @@ def probe_for(obj: Any, children: Collection[int], contents: Contents) -> Probe 
         return None
     if (parts := _parts_under(obj, children, contents)) is not None:
         return parts.have_changed
-    return None if children else _of_own_arrays(obj) or _of_pickle(obj)
-
-
-def _of_own_arrays(obj: Any) -> Probe | None:
-    """Its fields come first, since they say whether the memory that the arrays view is still there."""
-    if name_of_class(type(obj)) not in _WITH_OWN_ARRAYS:
-        return None
-    fields, memory = Parts(()), Parts(())
-    fields.add_fields(0, obj)
-    for array in (it for it in obj.__getstate__().values() if libraries.is_array(type(it))):
-        if array.base is not obj:
-            return None
-        memory.add_array(0, array)
-    return lambda: fields.have_changed() or memory.have_changed()
+    return None if children else _of_pickle(obj)
 
 
 def _of_pickle(obj: object) -> Probe | None:

@@ -60,7 +60,7 @@ def _signs_of_decimal(decimal: Any, signs: Signs) -> bool:
     if len(scratch) != 1 or type(decimal.DefaultContext).__dictoffset__:  # It is not the native module.
         return False
     [variable] = scratch
-    signs.add_call(context := variable.get(None), variable.get, None)
+    context = signs.add_context_variable(variable)
     (parts := Parts(())).add_fields(0, decimal.DefaultContext if context is None else context)
     signs.add_parts(parts)
     return True
@@ -104,10 +104,10 @@ def _variables_of_numpy() -> tuple[contextvars.ContextVar[object], ...]:
 
 
 def _signs_of_numpy(numpy: Any, signs: Signs) -> bool:
-    with contextlib.suppress(AttributeError, LookupError):
+    with contextlib.suppress(AttributeError, LookupError, TypeError):
         for variable in _variables_of_numpy():
-            signs.add_call(value := variable.get(), variable.get)
-            if type(value) is dict:
+            variable.get()  # Without a value, `_state_of_numpy` reads more than this.
+            if type(value := signs.add_context_variable(variable)) is dict:
                 signs.add_parts(Parts((value,)))
         return True
     return False
