@@ -101,6 +101,22 @@ def time_main_job(scenarios: int = 1500) -> None:
     print(f"main job {statistics.median(rounds):.2f}")
 
 
+@tenure.remote
+def again(times: int, path: str) -> None:
+    again.remote(times - 1, path) if times else open(path, "x").close()
+
+
+def time_resubmission(count: int = 10_000) -> None:
+    """The wall time of a task that submits itself again."""
+    with tempfile.TemporaryDirectory() as folder:
+        for times in 200, count:
+            start, path = time.perf_counter(), Path(folder, str(times))
+            again.remote(times, str(path))
+            while not path.exists():
+                time.sleep(0.005)
+    print(f"resubmission {(time.perf_counter() - start) / count * 1e6:.0f}")
+
+
 def time_beside(state: str, folder: str, count: int = 200) -> None:
     Path(folder, "state.py").write_text(STATES[state])
     sys.path.insert(0, folder)
@@ -114,7 +130,11 @@ def time_beside(state: str, folder: str, count: int = 200) -> None:
     print(f"{state}: caller {statistics.median(callers):.0f}, worker {statistics.median(workers):.0f}")
 
 
-WITHOUT_STATE: dict[str, Callable[[], None]] = {"shapes": time_shapes, "main-job": time_main_job}
+WITHOUT_STATE: dict[str, Callable[[], None]] = {
+    "shapes": time_shapes,
+    "main-job": time_main_job,
+    "resubmission": time_resubmission,
+}
 
 
 def main() -> None:

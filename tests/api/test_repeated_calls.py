@@ -159,3 +159,24 @@ def test_a_shortcut_ends_with_its_session(run):
             tenure.shutdown()
             tenure.init(num_cpus=1)
         """)
+
+
+def test_a_workers_later_tasks_repeat_a_call_with_the_quick_check_which_still_notices_a_new_seed(run):
+    run("""
+        import random
+        draw = tenure.remote(lambda: random.random())
+        @tenure.remote
+        def parent(seeds_again):
+            names, _ = frames_of(child.remote)
+            if seeds_again:
+                random.seed(7)
+                tenure.get(draw.remote())
+            return "_check_and_submit" in names
+        child = tenure.remote(num_cpus=0)(lambda: None)
+        assert not all([tenure.get(parent.remote(False)) for _ in range(100)][-10:])
+        try:
+            tenure.get(parent.remote(True))
+        except tenure.exceptions.StateError:
+            sys.exit()
+        raise AssertionError("it was not refused")
+        """)

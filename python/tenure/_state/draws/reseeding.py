@@ -8,9 +8,13 @@ import sys
 import traceback
 
 from tenure._inspection import history, modules
+from tenure._native import Signs
 from tenure._values import streams
 
-names = frozenset[str]()
+_NO_NAMES = frozenset[str]()
+"""A new empty set for each task would look like a change, and its calls would be checked in full."""
+
+names = _NO_NAMES
 """The generators that the driver, or the running task, has seeded since its first call."""
 has_called = False
 is_worker = False
@@ -22,6 +26,15 @@ def note_call() -> None:
     if not has_called:
         has_called = True
         watch_driver()
+
+
+def note_signs(signs: Signs) -> None:
+    """They stand for `names`, and in a worker, where each task has a first call, they make `note_call`."""
+    signs.add_variables(globals(), "names")
+    if is_worker:
+        signs.add_call(None, note_call)
+    else:
+        signs.add_variables(globals(), "has_called")
 
 
 def watch_driver() -> None:
@@ -62,4 +75,4 @@ def forget() -> None:
     """A session, a task or an item has ended."""
     global names, has_called
     if has_called:
-        names, has_called = frozenset(), False
+        names, has_called = _NO_NAMES, False
