@@ -180,3 +180,14 @@ def test_a_workers_later_tasks_repeat_a_call_with_the_quick_check_which_still_no
             sys.exit()
         raise AssertionError("it was not refused")
         """)
+
+
+def test_a_call_is_repeated_with_any_number_of_64_bits_and_right_with_larger_ones(run):
+    run("""
+        desk = Desk.remote()
+        for number in -(2**63), 2**63 - 1, 2**63, 2**64 - 1:
+            assert tenure.get(repeat(lambda: step.remote(0, by=number))) == number
+            assert tenure.get(repeat(lambda: desk.echo.remote(number))) == number
+        for number in -(2**63) - 1, 2**64:
+            assert tenure.get([step.remote(0, by=number), desk.echo.remote(number)]) == [number] * 2
+        """)

@@ -82,6 +82,9 @@ pub enum Slot<'a> {
     NextInput,
     NextOfRest,
     Dead(ResultId, Refusal),
+    /// Too large for a [`Plain`], as half of all 64-bit seeds and checksums are. A value's encoding has no such case,
+    /// since its digest may have been saved.
+    Unsigned(u64),
 }
 
 /// The list of the arguments that had to be pickled.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
+use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyInt, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
 use tenure_core::{Blob, INPUTS_LIMIT, Refusal, Renames, ResultId};
@@ -38,6 +38,12 @@ pub struct Encoded {
     pub recipes: Vec<ResultId>,
     /// To be dropped only once the call is posted.
     pub handles: Vec<Py<ObjectRef>>,
+}
+
+/// `None` for a handle, and for an argument that must be pickled.
+pub fn plain_slot<'a>(argument: &'a Bound<'_, PyAny>) -> Option<Slot<'a>> {
+    let unsigned = || argument.cast_exact::<PyInt>().ok()?.extract().ok().map(Slot::Unsigned);
+    plain::of(argument).map(Slot::Plain).or_else(unsigned)
 }
 
 /// Calls `lineage` once all is pickled.
@@ -72,8 +78,8 @@ pub fn encode(
                 }
                 Mention::Dead(id, why) => Slot::Dead(id, why),
             }
-        } else if let Some(plain) = plain::of(argument) {
-            Slot::Plain(plain)
+        } else if let Some(slot) = plain_slot(argument) {
+            slot
         } else {
             others.push(argument);
             Slot::NextOfRest
@@ -150,6 +156,7 @@ pub fn decode<'py>(
     for slot in slots {
         values.push(match slot {
             Slot::Plain(value) => plain::to_python(py, value)?,
+            Slot::Unsigned(value) => value.into_pyobject(py)?.into_any(),
             Slot::NextInput => {
                 let input = inputs.next().expect("there is an input for each such slot");
                 let mentions = value::mentions_in(&input)?;

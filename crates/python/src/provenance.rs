@@ -52,6 +52,7 @@ fn decode<'py>(
     let mut inputs = inputs.into_iter();
     let slot = |slot| match slot {
         Slot::Plain(value) => plain::to_python(py, value),
+        Slot::Unsigned(value) => value.into_bound_py_any(py),
         Slot::NextInput => inputs.next().into_bound_py_any(py),
         Slot::NextOfRest => py.Ellipsis().into_bound_py_any(py),
         Slot::Dead(id, why) => {

@@ -14,13 +14,13 @@ use smallvec::SmallVec;
 use tenure_core::OwnerId;
 
 use crate::actors::MethodTemplate;
+use crate::arguments::plain_slot;
 use crate::client::Client;
 use crate::doubt;
 use crate::gil_cell::GilCell;
 use crate::handle::ObjectRef;
 use crate::signs::Signs;
 use crate::template::Template;
-use crate::value::plain;
 
 /// A call looks through them all, so a function that is called in more ways forgets the oldest.
 const MOST_SHORTCUTS: usize = 16;
@@ -70,7 +70,7 @@ impl Shortcuts {
     /// Whether a call with these arguments could have one.
     #[staticmethod]
     fn suit(arguments: Vec<Object<'_>>) -> bool {
-        arguments.iter().all(|it| it.is_exact_instance_of::<ObjectRef>() || plain::of(it).is_some())
+        arguments.iter().all(|it| it.is_exact_instance_of::<ObjectRef>() || plain_slot(it).is_some())
     }
 
     /// Counts a call that could have had one. To add one costs several calls and it may not last, so few misses do.
@@ -204,7 +204,7 @@ impl Records {
                 if !found.iter().any(|it| it.is(&record)) {
                     found.push(record);
                 }
-            } else if plain::of(&argument).is_none() {
+            } else if plain_slot(&argument).is_none() {
                 return Ok(None);
             }
         }

@@ -36,6 +36,7 @@ fn describe_call(Arguments { slots, keywords, .. }: &Arguments, pickled: Vec<Str
     let mut pickled = pickled.into_iter();
     let values = slots.iter().map(|slot| match slot {
         Slot::Plain(value) => describe_plain(*value),
+        Slot::Unsigned(value) => value.to_string(),
         Slot::NextInput | Slot::Dead(..) => "<handle>".into(),
         Slot::NextOfRest => pickled.next().unwrap_or("<object>".into()),
     });
