@@ -52,7 +52,7 @@ and an audit that freed one output's copy while another's was still being listed
 
 ### Why twins-51 is still open
 
-If only the worker dies, its node now [keeps the call](bugs/twins-51-a-handed-over-call-dies-with-its-worker.md). The rest of this section is about the loss of its machine.
+If only the worker dies, its node can often [keep the call](bugs/twins-51-a-handed-over-call-dies-with-its-worker.md). The rest of this section is about the loss of its machine.
 
 A runtime could do better, so it is no limit. Four mends were worked out on paper, and none was built.
 

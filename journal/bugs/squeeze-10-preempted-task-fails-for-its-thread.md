@@ -10,7 +10,7 @@ The minute for which a task waits for its threads was time on the wall.
 
 ## Fix
 
-That wait leaves out the time for which the worker's threads were ready to run and had no CPU, as the kernel counts it (`_worker/own_time.py`). That holds for every way of pre-empting, and for a machine that is only busy.
+That wait leaves out the time for which the worker's threads were ready to run and had no CPU, as the kernel counts it (`_worker/own_time.py`). That holds for every way of pre-empting, and for a machine that is only busy. The CPU time that the threads have used [always counts](relay-13-busy-threads-stop-the-clock.md).
 
 ## Tests
 

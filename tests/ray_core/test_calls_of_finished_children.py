@@ -8,7 +8,9 @@ import pytest
 
 import tenure
 from support.actors import Log, crash, start
+from support.processes import is_running
 from support.tasks import gated, get
+from support.trace import eventually
 
 
 class Total:
@@ -42,6 +44,35 @@ def test_a_lost_attempts_finished_child_leaves_no_call_to_run_among_the_retrys(c
     cluster.start(2, cpus=3)
     booked = book.remote(trace, start(Total), [gated.remote(trace, "amount", 100)], how)
     trace.wait_for("posted", 2)
+    trace.open("amount")
+    assert get(booked) == 100
+
+
+class Poster:
+    def post(self, total, amounts):
+        post(total, amounts)
+        return os.getpid()
+
+
+def test_nor_does_an_actor_that_has_retired(cluster, trace):
+    cluster.start(2, cpus=3)
+    total, amounts = start(Total), [gated.remote(trace, "amount", 100)]
+    child = tenure.remote(lambda: get(start(Poster).post.remote(total, amounts)))
+
+    @tenure.remote
+    def parent():
+        get(total.reset.remote())
+        if trace.note("begun") == 1:
+            pid = get(child.remote())
+            eventually(lambda: not is_running(pid), "the actor to retire")
+            crash()
+        trace.note("reset")
+        get(post(total, amounts))
+        time.sleep(1)
+        return get(total.read.remote())
+
+    booked = parent.remote()
+    trace.wait_for("reset")
     trace.open("amount")
     assert get(booked) == 100
 

@@ -317,7 +317,7 @@ def test_a_call_that_outlives_its_worker_comes_after_that_workers_earlier_calls(
     assert get(total) == 111
 
 
-def test_a_dead_workers_other_results_are_lost_while_its_call_is_awaited(cluster, trace):
+def test_a_call_is_lost_with_its_workers_other_results(cluster, trace):
     cluster.start(cpus=4)
     keeper, account = Account.remote(), Account.remote()
 
@@ -335,7 +335,8 @@ def test_a_dead_workers_other_results_are_lost_while_its_call_is_awaited(cluster
             tenure.get(handle, timeout=10)
     eventually(lambda: not is_running(other_pid), "the other task to stop")
     trace.open("gate")
-    assert get(total) == 1
+    with pytest.raises(OwnerLostError):
+        tenure.get(total, timeout=10)
 
 
 def test_an_unfinished_call_of_an_actor_outlives_the_machine_that_handed_it_over(cluster, trace):

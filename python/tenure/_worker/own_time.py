@@ -1,6 +1,7 @@
 """A clock that stops while this process's threads are ready to run and have no CPU.
 
 A pre-empted worker gets about 1% of a CPU, so a limit on the wall's time would end work that is sound.
+But threads also wait for each other, so the clock is never behind the CPU time that they have used.
 """
 
 import contextlib
@@ -10,19 +11,21 @@ from pathlib import Path
 
 class OwnTime:
     def __init__(self) -> None:
-        self._elapsed_s = 0.0
-        self._read_at = time.monotonic()
+        self._started_at = time.monotonic()
+        self._cpu_at_start_s = time.process_time()
+        self._waited_s = 0.0
         self._waits_s: dict[str, float] | None = None
 
     def elapsed_s(self) -> float:
         """Call it often, since what a thread has waited is not known once it has ended."""
-        now, waits_s = time.monotonic(), _waits_for_cpu_s()
+        wall_s, waits_s = time.monotonic() - self._started_at, _waits_for_cpu_s()
         before = waits_s if self._waits_s is None else self._waits_s
         # Threads wait side by side, so a sum could stop the clock for ever.
         waited_s = max((wait_s - before.get(thread, 0) for thread, wait_s in waits_s.items()), default=0)
-        self._elapsed_s += now - self._read_at - waited_s
-        self._read_at, self._waits_s = now, waits_s
-        return self._elapsed_s
+        self._waited_s += waited_s
+        self._waits_s = waits_s
+        cpu_s = time.process_time() - self._cpu_at_start_s
+        return max(wall_s - self._waited_s, min(wall_s, cpu_s))
 
 
 def _waits_for_cpu_s() -> dict[str, float]:

@@ -44,17 +44,19 @@ impl CopyIndex {
 }
 
 impl Results {
-    /// Whether the result has gone with its worker, though the table remains.
-    pub fn is_lost(&self, seq: Seq) -> bool {
-        self.spared.as_ref().is_some_and(|spared| {
+    /// Whether the result has gone with its worker, though the table remains. Once one is found lost, so are all.
+    pub fn find_lost(&mut self, seq: Seq) -> bool {
+        self.spared.as_mut().is_some_and(|spared| {
             let is_later = seq.is_twin() && seq >= spared.twins_from;
-            seq.kind() == ResultKind::Output && !is_later && !spared.results.contains(seq)
+            let is_output = seq.kind() == ResultKind::Output;
+            spared.has_missed |= is_output && !is_later && !spared.results.contains(seq);
+            is_output && spared.has_missed
         })
     }
 
     /// What a reader should be told, if the result has got as far as it needs.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
-        if self.is_lost(seq) {
+        if self.find_lost(seq) {
             let failure = crate::Failure::of(self.owner.result(seq), crate::Cause::OwnerLost);
             return Some(if need.wants_bytes() { Answer::Failed(failure.into()) } else { Answer::Finished });
         }

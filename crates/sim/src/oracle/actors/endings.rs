@@ -66,8 +66,15 @@ impl Oracle {
     }
 
     /// Whether the actor may have been silent, or without a process, for long enough. That may have begun before the call was made.
+    /// One that has never started has no process while a call to such an actor holds up its arguments.
     fn was_out_of_reach(&self, call: &Call, env: &Env) -> bool {
         let life = self.life_called_by(call);
+        let inputs = life.inputs.iter().filter(|_| life.runs.get() == 0).filter_map(|&it| self.call(it));
+        let holding_up = inputs.filter(|it| it.actor().is_some()).map(|it| self.life_called_by(it));
+        holding_up.chain([life]).any(|life| self.was_life_out_of_reach(life, call, env))
+    }
+
+    fn was_life_out_of_reach(&self, life: &Call, call: &Call, env: &Env) -> bool {
         let runs = &life.attempts.borrow().runs;
         let nodes = runs.iter().map(|run| run.worker.node).chain([life.id.owner.node, call.id.owner.node]);
         let sites: Vec<_> = nodes.map(Site::Node).collect();

@@ -499,7 +499,11 @@ pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, end: &RunEnd, s
     awaiting.given_up.iter().for_each(|&original| services.locator.withdraw(original, Need::Copy, asker));
     for original in awaiting.originals() {
         services.locator.withdraw(original, Need::Copy, asker);
-        if let &RunEnd::Failed(Stop::Cancel(how)) = end {
+    }
+    // Every original is told, since a lender in the middle may be lost, and one that the twin has given up may still be running.
+    if let &RunEnd::Failed(Stop::Cancel(how)) = end {
+        let twins = state.tasks.task(seq).outputs(seq).filter_map(|twin| state.twins.all.get(&twin));
+        for &original in twins.flat_map(|twin| &twin.originals) {
             services.cx.send(original.owner.node, Message::Cancel(original, how));
         }
     }
