@@ -25,7 +25,9 @@ def leave_threads(computes: bool, cpu: int) -> None:
         threading.Thread(target=run_for_ever).start()
 
 
-@pytest.mark.parametrize("computes", [False, True], ids=["sleeping", "computing"])
+@pytest.mark.parametrize(
+    "computes", [False, pytest.param(True, marks=pytest.mark.alone)], ids=["sleeping", "computing"]
+)
 def test_endless_threads_that_compete_with_each_other_are_reported(local, computes):
     """The limit is 60 s. The rest is for the time that other processes take from that CPU."""
     with pytest.raises((StateError, GetTimeoutError)) as raised:
