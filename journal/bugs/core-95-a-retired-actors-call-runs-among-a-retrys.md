@@ -10,13 +10,13 @@ An actor whose call is refused as overtaken takes that to mean that it has outli
 
 ## Fix
 
-When the life of a retired actor is given up, its table is marked, and a call that is then refused is not sent again.
+This is a partial fix, and **the case above is still open**. When the life of a retired actor is given up, its table is marked, and a call that is then refused is not sent again. That mends the seed. But the order to give up comes only while the runner still has the life, which is usually a moment. With the fix, the real case still gave 200 in seven runs of eight.
 
-The mark is set only while the runner still has the life, which it keeps until the calls have been sent. From reading, a call that is already on a slow link when its ancestor is given up could still be sent again. That has not been reproduced.
+The next thing to try is to count a retired actor's unstarted calls as children of its life (`leave_children`), as a task's are. The life is stopped like a redundant attempt, so that must not withdraw the calls of an actor whose ancestors count. Refusing every overtaken call of a retired actor would be wrong, since a shared actor may rightly outlive its ancestors and retire later.
 
 ## Tests
 
-`test_nor_does_an_actor_that_has_retired`.
+`test_nor_does_an_actor_that_has_retired` is expected to fail. The partial fix has no test but the seed.
 
 ## Cost
 

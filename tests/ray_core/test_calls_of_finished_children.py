@@ -65,10 +65,13 @@ def test_nor_does_an_actor_that_has_retired(cluster, trace):
         if trace.note("begun") == 1:
             pid = get(child.remote())
             eventually(lambda: not is_running(pid), "the actor to retire")
+            time.sleep(3)
             crash()
         trace.note("reset")
         get(post(total, amounts))
-        time.sleep(1)
+        deadline = time.monotonic() + 10
+        while get(total.read.remote()) == 100 and time.monotonic() < deadline:
+            time.sleep(0.1)
         return get(total.read.remote())
 
     booked = parent.remote()
@@ -150,3 +153,6 @@ def test_an_actor_that_has_outlived_a_lost_attempt_goes_on_calling(pair, trace):
     assert get([desk.call.remote(add_up, total), desk.pid.remote()]) == [6, pid]
     trace.open("opened")
     get(opened)
+
+
+OPEN_CASES = {"test_nor_does_an_actor_that_has_retired": "core-95"}
