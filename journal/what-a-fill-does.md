@@ -84,7 +84,7 @@ These were considered and not built. The reasons come from the existing tests' p
 ## What is left
 
 - A repeat's request to a server, and its command that finds its files for itself (hedge-11).
-- A task's clearing does not reach tasks that others submit (pricer-6).
+- A task's clearing does not reach calls that were submitted before it (pricer-6).
 - Each worker has other numbers in a `functools` cache (pricer-3), and each task in a property that may be dropped (hedge-4).
 - A count that names a file which native code writes (hedge-13), and a key of a cache that is declared `local`.
 - A command that is a free function, and a library's static state (known-25).

@@ -20,4 +20,4 @@ The driver notes when it first ran each command. A repeat of that command raises
 
 ## Cost
 
-A repeated command that only reads a newer file, or that writes its own output again, raises too. Declaring the cache `local` lets it run. The driver waits for one tick of the clock, at most 10 ms, before a cached function's command.
+A repeated command that only reads a newer file, or that writes its own output again, raises too. So does `mkdir -p` for a folder with such a file. Declaring the cache `local` lets it run. The driver waits for one tick of the clock, at most 10 ms, before a cached function's command.

@@ -12,11 +12,13 @@ A tester of pricing code found it. Tasks gave `[1, 1, 1]` for `[1, 2, 3]` after 
 
 The method is replaced in its type. A task's clearing reaches its children. A memo that another module mentions does not last, and nor does a `cached_property` that code in use may drop. [What a fill does](../what-a-fill-does.md) has the design.
 
-**One case is still open.** A task's clearing does not reach tasks that others submit. A later call may have been submitted before the clearing, so its snapshot cannot carry it. It would take a record that travels with results.
+A task that only clears modules' caches tells the driver before it ends. The driver's later calls then follow that clearing. A task that also fills those caches is taken to clear for itself, as a bump does, since each report has the driver send its functions again.
+
+**It is still open** for that task, for a script's cache, and for a call that was submitted before the clearing, whose snapshot cannot carry it. It would take a record that travels with results.
 
 ## Tests
 
-`test_6_` in `test_pricing_code.py`, and `a_property_lasts_unless_the_program_drops_it`. The open case is `a_tasks_clearing_reaches_a_task_that_waits_for_it`.
+`test_6_` in `test_pricing_code.py`, `a_tasks_clearing_reaches_calls_that_are_made_after_its_end`, and `a_property_lasts_unless_the_program_drops_it`. The open case is `a_tasks_clearing_reaches_a_task_that_waits_for_it`.
 
 ## Cost
 

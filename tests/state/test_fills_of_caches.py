@@ -263,15 +263,28 @@ def test_a_property_of_the_script_follows_the_scripts_drop(run):
     assert run(source) == "3"
 
 
+FEED = """
+@functools.cache
+def spot(): return open("spot").read()
+def publish(day):
+    with open("spot", "w") as file: file.write(day)
+    spot.cache_clear()
+"""
+
+
+def test_a_tasks_clearing_reaches_calls_that_are_made_after_its_end(run):
+    source = """
+        open("spot", "w").close()
+        read = remote(lambda: (lib.spot(), time.sleep(0.5))[0])
+        for day in "monday", "tuesday":
+            tenure.wait([remote(lib.publish).remote(day)])
+            print(*{*get([read.remote() for _ in range(4)])})
+    """
+    assert run(source, FEED, cpus=2).split() == ["monday", "tuesday"]
+
+
 @pytest.mark.xfail(reason="pricer-6")
 def test_a_tasks_clearing_reaches_a_task_that_waits_for_it(run):
-    lib = """
-        @functools.cache
-        def spot(): return open("spot").read()
-        def publish(day):
-            with open("spot", "w") as file: file.write(day)
-            spot.cache_clear()
-    """
     source = """
         open("spot", "w").close()
         read = remote(lambda _: (lib.spot(), time.sleep(2))[0])
@@ -279,7 +292,7 @@ def test_a_tasks_clearing_reaches_a_task_that_waits_for_it(run):
         published = remote(lib.publish).remote("new")
         print(get([read.remote(published), read.remote(published)]))
     """
-    assert run(source, lib, cpus=2) == "['new', 'new']"
+    assert run(source, FEED, cpus=2) == "['new', 'new']"
 
 
 # Objects that an argument, or another process, shares

@@ -22,6 +22,7 @@ Subjects = dict[str, Callable[..., object]]
 _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
+    "cleared",
     "first_draw",
     "first_run_of_command",
     "has_data",
