@@ -16,7 +16,7 @@ An entry ends with its task if its fill has opened a file that the task had writ
 
 ## Tests
 
-`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`. The open case is `a_count_that_names_a_commands_file_finds_no_other_tasks_entry`.
+`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`. The open case is `a_count_that_names_a_native_file_finds_no_other_tasks_entry`.
 
 ## Cost
 

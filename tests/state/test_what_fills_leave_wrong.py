@@ -83,8 +83,10 @@ def test_13_a_count_that_names_a_file_finds_no_other_tasks_entry(run, part):
 
 
 @pytest.mark.xfail(reason="hedge-13")
-def test_a_count_that_names_a_commands_file_finds_no_other_tasks_entry(run):
+def test_a_count_that_names_a_native_file_finds_no_other_tasks_entry(run):
+    pytest.importorskip("pyarrow")
     lib = """
+        import pyarrow
         COUNT = 0
         @functools.cache
         def rate(path):
@@ -92,7 +94,7 @@ def test_a_count_that_names_a_commands_file_finds_no_other_tasks_entry(run):
         def price(shift):
             global COUNT
             COUNT += 1
-            os.system(f"echo {shift} > scenario{COUNT}.txt")
+            with pyarrow.OSFile(f"scenario{COUNT}.txt", "w") as file: file.write(b"%d" % shift)
             return rate(f"scenario{COUNT}.txt")
     """
     source = "print([get(remote(lib.price).remote(it)) for it in range(3)])"
