@@ -45,6 +45,8 @@ pub enum Action {
 
     Boot(OwnerId),
     ToNode(OwnerId),
+    /// A node reads the ends of inner steps that a worker has left in its ring.
+    ReadRing(OwnerId),
     ToProcess(OwnerId),
     Wake(OwnerId, ThreadId),
     Leak(OwnerId),
@@ -66,7 +68,7 @@ impl Action {
         match *self {
             Self::Poll(node) | Self::Tell(node, _) | Self::Answers(node) | Self::Disk(node) => at(node),
             Self::WatchDisk(node) | Self::ReadMemory(node) | Self::Stop(node) | Self::Dial(node) => at(node),
-            Self::ToNode(process) => at(process.node),
+            Self::ToNode(process) | Self::ReadRing(process) => at(process.node),
             Self::ToProcess(process) | Self::Wake(process, _) if crate::is_driver(process) => {
                 at(process.node)
             }

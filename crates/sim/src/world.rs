@@ -146,6 +146,10 @@ impl<'plan> World<'plan> {
                 Ok(())
             })?,
             Action::ToNode(id) => self.hear(id)?,
+            Action::ReadRing(id) => self.with_process(id, |process, scene| {
+                process.client.announce(scene.env);
+                Ok(())
+            })?,
             Action::ToProcess(id) => self.with_process(id, Process::receive)?,
             Action::Wake(id, thread) => {
                 self.with_process(id, |process, scene| process.wake(thread, scene))?

@@ -32,7 +32,7 @@ pub use filler::Filler;
 pub use footprint::Footprint;
 pub use heap::trim_heap;
 pub use parity::Parity;
-pub use ring::Ring;
+pub use ring::{Ring, Urgency};
 pub use scheduling::{process_group, set_idle_class};
 pub use trusted::{Team, Trusted, trusts_local_users};
 pub use turnstile::Turnstile;

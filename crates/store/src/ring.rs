@@ -1,7 +1,7 @@
 //! A ring buffer in which a busy worker leaves requests for its node, with no system call and without waking it.
 //!
-//! **A record is added only while the ring is open, and the node polls an open ring.** So a record is read soon, even
-//! if the worker's next task never ends or kills the process.
+//! **A record is added only while the ring is open for its [`Urgency`], and the node polls an open ring.** So a record is
+//! read soon, even if the worker's next task never ends or kills the process.
 #![allow(unsafe_code)]
 
 use std::os::fd::{AsFd, AsRawFd};
@@ -17,8 +17,18 @@ const DATA_AT: usize = 384;
 const CAPACITY: usize = 128 << 10;
 pub(crate) const END_AT: usize = DATA_AT + CAPACITY;
 
-/// This bit shares a word with the count of bytes written, so that closing and adding cannot cross.
-const OPEN: u64 = 1 << 63;
+/// How soon a record must be read. Each has a bit that is set while the ring is open for it. The bits share a word with
+/// the count of bytes written, so that closing and adding cannot cross.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u64)]
+pub enum Urgency {
+    /// The end of a task or a call, which somebody may be waiting for.
+    Awaited = 1 << 63,
+    /// The end of an inner step of a stretch.
+    Unawaited = 1 << 62,
+}
+
+const OPEN_BITS: u64 = Urgency::Awaited as u64 | Urgency::Unawaited as u64;
 
 /// A record's label and its length.
 type Header = [[u8; 8]; 2];
@@ -33,15 +43,15 @@ impl Ring {
         MmapOptions::new().len(END_AT).map_raw(descriptor.as_fd().as_raw_fd()).map(Self)
     }
 
-    pub fn is_open(&self) -> bool {
-        self.counter(WRITTEN_AT).load(SeqCst) & OPEN != 0
+    pub fn is_open(&self, urgency: Urgency) -> bool {
+        self.counter(WRITTEN_AT).load(SeqCst) & urgency as u64 != 0
     }
 
     /// After closing it, take the records that are left.
-    pub fn set_open(&self, is_open: bool) {
+    pub fn set_open(&self, urgency: Urgency, is_open: bool) {
         match is_open {
-            true => self.counter(WRITTEN_AT).fetch_or(OPEN, SeqCst),
-            false => self.counter(WRITTEN_AT).fetch_and(!OPEN, SeqCst),
+            true => self.counter(WRITTEN_AT).fetch_or(urgency as u64, SeqCst),
+            false => self.counter(WRITTEN_AT).fetch_and(!(urgency as u64), SeqCst),
         };
     }
 
@@ -50,7 +60,7 @@ impl Ring {
     }
 
     /// Returns false if the ring is closed or has no room.
-    pub fn add(&mut self, label: u64, bytes: &[u8]) -> bool {
+    pub fn add(&mut self, urgency: Urgency, label: u64, bytes: &[u8]) -> bool {
         let (taken, unread) = self.unread();
         let (written, len) = (taken + unread, (size_of::<Header>() + bytes.len()) as u64);
         if unread + len > CAPACITY as u64 {
@@ -58,9 +68,8 @@ impl Ring {
         }
         self.copy_in(written, [label, bytes.len() as u64].map(u64::to_le_bytes).as_flattened());
         self.copy_in(written + size_of::<Header>() as u64, bytes);
-        self.counter(WRITTEN_AT)
-            .compare_exchange(written | OPEN, (written + len) | OPEN, SeqCst, SeqCst)
-            .is_ok()
+        let advance = |word: u64| (word & urgency as u64 != 0).then_some(word & OPEN_BITS | (written + len));
+        self.counter(WRITTEN_AT).fetch_update(SeqCst, SeqCst, advance).is_ok()
     }
 
     /// Takes the next record if it has this label, and returns whether it did. It fails if a task has overwritten the ring.
@@ -90,7 +99,7 @@ impl Ring {
     /// Where the unread bytes start, and how many there are.
     fn unread(&self) -> (u64, u64) {
         let taken = self.counter(TAKEN_AT).load(SeqCst);
-        (taken, (self.counter(WRITTEN_AT).load(SeqCst) & !OPEN).wrapping_sub(taken))
+        (taken, (self.counter(WRITTEN_AT).load(SeqCst) & !OPEN_BITS).wrapping_sub(taken))
     }
 
     fn copy_in(&mut self, position: u64, bytes: &[u8]) {
@@ -139,15 +148,16 @@ mod tests {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 for number in 0..300 {
-                    while !writer.add(number, &record(number)) {}
+                    while !writer.add(Urgency::Awaited, number, &record(number)) {}
                 }
             });
             let (mut next, mut bytes) = (0, Vec::new());
             while next < 300 {
                 assert!(reader.is_empty());
-                reader.set_open(true);
+                reader.set_open(Urgency::Unawaited, next % 2 == 0);
+                reader.set_open(Urgency::Awaited, true);
                 std::thread::sleep(std::time::Duration::from_micros(10));
-                reader.set_open(false);
+                reader.set_open(Urgency::Awaited, false);
                 while reader.take(next, &mut bytes).unwrap() {
                     assert!(bytes == record(next));
                     next += 1;
@@ -160,8 +170,8 @@ mod tests {
     fn an_overwritten_ring_is_an_error() {
         for offset in [WRITTEN_AT, TAKEN_AT, DATA_AT + 8] {
             let [mut writer, mut reader] = both_ends();
-            reader.set_open(true);
-            assert!(writer.add(0, b"request"));
+            reader.set_open(Urgency::Awaited, true);
+            assert!(writer.add(Urgency::Awaited, 0, b"request"));
             writer.counter(offset).store(1 << 40, SeqCst);
             assert!(reader.take(0, &mut Vec::new()).is_err());
         }

@@ -167,6 +167,11 @@ pub enum Request {
     /// The running task is about to publish a file. Answered by a `Waited`, which has one index once the node has a fresh lease
     /// and none if the request has expired. If the attempt cannot count, the worker is killed instead.
     ConfirmAttempt(RequestId),
+    /// Comes just before the `Done` of an [inner step](Assignment::is_inner_step), which the node may read up to a tick late.
+    /// This is the time on a monotonic clock of the worker's own.
+    InnerStepEnded {
+        clock_us: u64,
+    },
 }
 
 /// What a worker has to do before it ends: handlers and finalizers to run, and files to close.
@@ -408,6 +413,8 @@ pub struct Assignment {
     pub confinement: Option<Confinement>,
     /// Whether it, or an ancestor, is making a lost result again.
     pub is_rebuild: bool,
+    /// It is a step of a stretch, and only the next step reads its output. So nobody waits to hear that it has returned.
+    pub is_inner_step: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -37,7 +37,7 @@ impl Meter {
     }
 
     fn advance(&mut self, now: Time) {
-        (self.held, self.counted_to) = (self.read(now), now);
+        (self.held, self.counted_to) = (self.read(now), now.max(self.counted_to));
     }
 }
 

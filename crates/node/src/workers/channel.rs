@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use rustix::net::{RecvFlags, SendFlags, Shutdown};
 use tenure_core::{Reply, Request};
-use tenure_store::Ring;
+use tenure_store::{Ring, Urgency};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -82,7 +82,7 @@ impl Channel {
     pub fn drain(&mut self, mut pass_on: impl FnMut(Request)) {
         // A process that the task forked could otherwise go on writing for ever.
         let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
-        self.ring().set_open(false);
+        [Urgency::Awaited, Urgency::Unawaited].into_iter().for_each(|it| self.ring().set_open(it, false));
         let _ = self.read_ring(&mut pass_on);
         while let Ok(Read::Part) = self.incoming.read_once(self.socket.get_ref(), &mut pass_on) {}
     }

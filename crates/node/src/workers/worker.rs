@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{ActorReply, ActorRequest, Event, Exit, JobId, Printed, ProcessId, Reply, Request};
-use tenure_store::{Deadline, Footprint, Ring, Turnstile};
+use tenure_store::{Deadline, Footprint, Ring, Turnstile, Urgency};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -26,6 +26,8 @@ const CRASH_LOG_BYTES: u64 = 16 << 10;
 /// A worker's ring is open only while its tasks end at least this often. Polling would cost longer ones more than it saves.
 const SHORT_TASK: Duration = Duration::from_millis(16);
 
+const URGENCIES: [Urgency; 2] = [Urgency::Awaited, Urgency::Unawaited];
+
 pub struct Worker {
     process: ProcessId,
     pid: u32,
@@ -35,8 +37,10 @@ pub struct Worker {
     pub own_timer: Deadline,
     pub remains: Remains,
     channel: Channel,
-    /// When it last ended a task, and the latest turn that it has been sent.
+    /// When it last ended an inner step of a stretch, and when any other task or call.
+    last_inner_step: Option<Instant>,
     last_done: Option<Instant>,
+    /// The latest turn that it has been sent.
     last_turn: u64,
     /// Those that it has been sent as an actor.
     unanswered_calls: usize,
@@ -80,6 +84,7 @@ impl Worker {
             own_timer: Deadline::map(&turnstile)?,
             remains: Remains { worker: pid, footprint: Footprint::map(&turnstile)?.into() },
             channel: Channel::new(socket, Ring::map(&turnstile)?)?,
+            last_inner_step: None,
             last_done: None,
             last_turn: 0,
             unanswered_calls: 0,
@@ -132,9 +137,12 @@ impl Worker {
                 self.kill_if_broken(outcome);
                 self.flush();
                 let has_more = self.turnstile.position() <= self.last_turn || self.unanswered_calls > 1;
-                let should_open = self.has_lately_ended_a_task(now) && has_more;
-                if self.note_done(&events[earlier..], now) && should_open {
-                    self.channel.ring().set_open(true);
+                let had_ended = URGENCIES.map(|it| self.has_lately_ended(it, now));
+                let has_ended = self.note_done(&events[earlier..], now);
+                for (index, urgency) in URGENCIES.into_iter().enumerate() {
+                    if has_more && had_ended[index] && has_ended[index] {
+                        self.channel.ring().set_open(urgency, true);
+                    }
                 }
             }
             // What it has still to say is read when it is buried.
@@ -144,34 +152,52 @@ impl Worker {
         if is_dead { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
-    /// If so, [`poll_ring`](Self::poll_ring) must be called soon.
-    pub fn has_open_ring(&self) -> bool {
-        self.life == Life::Running && self.channel.ring().is_open()
+    /// The most urgent records that its ring is open for. [`poll_ring`](Self::poll_ring) must be called in time for those.
+    pub fn ring_urgency(&self) -> Option<Urgency> {
+        URGENCIES.into_iter().find(|&it| self.life == Life::Running && self.channel.ring().is_open(it))
     }
 
     pub fn poll_ring(&mut self, now: Instant, events: &mut Vec<Event>) {
-        if !self.has_lately_ended_a_task(now) && self.channel.ring().is_empty() {
-            self.channel.ring().set_open(false);
+        self.read_ring(now, events);
+        for urgency in URGENCIES {
+            if !self.has_lately_ended(urgency, now) {
+                self.close_ring(urgency, now, events);
+            }
         }
+    }
+
+    fn close_ring(&mut self, urgency: Urgency, now: Instant, events: &mut Vec<Event>) {
+        if self.life == Life::Running && self.channel.ring().is_open(urgency) {
+            self.channel.ring().set_open(urgency, false);
+            self.read_ring(now, events);
+        }
+    }
+
+    fn read_ring(&mut self, now: Instant, events: &mut Vec<Event>) {
         let (process, earlier) = (self.process, events.len());
         let outcome = self.channel.read_ring(|request| events.push(Event::Request(process, request)));
         self.kill_if_broken(outcome);
         self.note_done(&events[earlier..], now);
     }
 
-    fn has_lately_ended_a_task(&self, now: Instant) -> bool {
-        self.last_done.is_some_and(|it| now - it < SHORT_TASK)
+    fn has_lately_ended(&self, urgency: Urgency, now: Instant) -> bool {
+        let last = if urgency == Urgency::Awaited { self.last_done } else { self.last_inner_step };
+        last.is_some_and(|it| now - it < SHORT_TASK)
     }
 
-    /// Returns whether the end of a task or a call is among these events.
-    fn note_done(&mut self, events: &[Event], now: Instant) -> bool {
-        let is_answer = |it: &&Event| matches!(it, Event::Request(_, Request::Actor(ActorRequest::Done(..))));
-        let answers = events.iter().filter(is_answer).take(self.unanswered_calls).count();
+    /// Returns, for each of `URGENCIES`, whether such an end is among these events.
+    fn note_done(&mut self, events: &[Event], now: Instant) -> [bool; 2] {
+        let count = |is_wanted: fn(&Request) -> bool| {
+            events.iter().filter(|it| matches!(it, Event::Request(_, request) if is_wanted(request))).count()
+        };
+        let answers =
+            count(|it| matches!(it, Request::Actor(ActorRequest::Done(..)))).min(self.unanswered_calls);
         self.unanswered_calls -= answers;
-        let has_done =
-            answers > 0 || events.iter().any(|it| matches!(it, Event::Request(_, Request::Done(_))));
+        let inner_steps = count(|it| matches!(it, Request::InnerStepEnded { .. }));
+        let has_done = answers > 0 || count(|it| matches!(it, Request::Done(_))) > inner_steps;
         self.last_done = if has_done { Some(now) } else { self.last_done };
-        has_done
+        self.last_inner_step = if inner_steps > 0 { Some(now) } else { self.last_inner_step };
+        [has_done, inner_steps > 0]
     }
 
     pub fn reply(&mut self, reply: &Reply) {
@@ -201,9 +227,12 @@ impl Worker {
         }
     }
 
-    pub fn revoke(&self, turn: u64) -> Option<Event> {
-        (!self.is_written_off)
-            .then(|| Event::Revoked { process: self.process, claimed: self.turnstile.swap(turn) })
+    pub fn revoke(&mut self, turn: u64, events: &mut Vec<Event>) {
+        if !self.is_written_off {
+            // The worker counts on its later turns to wake the node, and is about to lose those.
+            self.close_ring(Urgency::Unawaited, Instant::now(), events);
+            events.push(Event::Revoked { process: self.process, claimed: self.turnstile.swap(turn) });
+        }
     }
 
     pub fn kill(&mut self) {

@@ -16,7 +16,7 @@ use rustix::net::{RecvFlags, recv};
 use tenure_core::{ActorRequest, Ending, Reply, Request};
 use tenure_node::wire::{Inbox, Outbox};
 use tenure_node::{Backlog, SpinPolicy};
-use tenure_store::Ring;
+use tenure_store::{Ring, Urgency};
 
 use super::LONGEST_LIST;
 
@@ -25,6 +25,9 @@ const LINGER: Duration = Duration::from_micros(200);
 
 /// A thread that submits without pause writes for itself once this many requests are queued.
 const LONG_QUEUE: usize = 4096;
+
+/// In a stretch, the node is woken to send more once the steps that are left would take about this long.
+const REFILL_WITHIN_US: u32 = 1_000;
 
 pub struct Socket {
     stream: UnixStream,
@@ -48,6 +51,8 @@ struct Writer {
     ring: Ring,
     /// How many records it has added to the ring since the node was last woken, or was seen to have emptied it.
     unannounced: usize,
+    /// How long its inner steps have lately taken.
+    step_us: u32,
 }
 
 /// Reads the socket without waiting.
@@ -62,7 +67,7 @@ impl io::Read for Arrived<'_> {
 impl Socket {
     pub fn new(stream: UnixStream, ring: Ring) -> Arc<Self> {
         let (queue, batch, outbox, inbox, spin_policy, flusher) = Default::default();
-        let writer = Mutex::new(Writer { batch, outbox, frames_sent: 0, ring, unannounced: 0 });
+        let writer = Mutex::new(Writer { batch, outbox, frames_sent: 0, ring, unannounced: 0, step_us: 0 });
         Arc::new(Self { stream, queue, writer, inbox, spin_policy, flusher })
     }
 
@@ -88,30 +93,46 @@ impl Socket {
     }
 
     pub fn flush(&self) {
-        self.write(&mut self.writer.lock(), false);
+        let writer = &mut *self.writer.lock();
+        self.take_queue(writer);
+        self.write(writer, None);
     }
 
     /// Flushes the end of a task, by the ring if the node need not be woken. `has_more_than` says whether the worker has
-    /// more than so many orders left. The node is thus woken half-way through them, in time to send more.
+    /// more than so many orders left. The node is thus woken half-way through them, in time to send more. Nobody waits for
+    /// the inner steps of a stretch, so for those it is woken only near the end.
     pub fn flush_outcome(&self, has_more_than: impl FnOnce(usize) -> bool) {
         let writer = &mut *self.writer.lock();
+        self.take_queue(writer);
         writer.unannounced = if writer.ring.is_empty() { 0 } else { writer.unannounced };
-        let may_wait = writer.ring.is_open() && has_more_than(writer.unannounced + 1);
-        self.write(writer, may_wait);
+        let (mut urgency, mut reserve) = (Urgency::Awaited, writer.unannounced + 1);
+        if let Some(ran_us) = time_of_inner_step(&writer.batch) {
+            writer.step_us = writer.step_us - writer.step_us / 4 + ran_us / 4;
+            reserve = reserve.min((REFILL_WITHIN_US / writer.step_us.max(1)).max(1) as usize);
+            urgency = Urgency::Unawaited;
+        }
+        let may_wait = !writer.batch.is_empty()
+            && writer.batch.iter().all(is_routine)
+            && writer.ring.is_open(urgency)
+            && has_more_than(reserve);
+        self.write(writer, may_wait.then_some(urgency));
     }
 
-    fn write(&self, Writer { batch, outbox, frames_sent, ring, unannounced }: &mut Writer, may_wait: bool) {
-        {
-            let mut queue = self.queue.lock();
-            queue.will_be_flushed = false;
-            mem::swap(&mut queue.requests, batch);
-        }
+    fn take_queue(&self, writer: &mut Writer) {
+        let mut queue = self.queue.lock();
+        queue.will_be_flushed = false;
+        mem::swap(&mut queue.requests, &mut writer.batch);
+    }
+
+    /// Writes the batch to the socket, unless it has an urgency for which the ring takes it.
+    fn write(&self, writer: &mut Writer, urgency: Option<Urgency>) {
+        let Writer { batch, outbox, frames_sent, ring, unannounced, .. } = writer;
         if batch.is_empty() {
             return;
         }
-        let (count, may_wait) = (batch.len() as u64, may_wait && batch.iter().all(is_routine));
+        let count = batch.len() as u64;
         batch.drain(..).for_each(|request| or_exit(outbox.push(&request).map_err(io::Error::other)));
-        if may_wait && outbox.offer(|frames| ring.add(*frames_sent, frames)) {
+        if urgency.is_some_and(|it| outbox.offer(|frames| ring.add(it, *frames_sent, frames))) {
             *unannounced += 1;
         } else {
             (*frames_sent, *unannounced) = (*frames_sent + count, 0);
@@ -170,9 +191,18 @@ fn is_routine(request: &Request) -> bool {
         request,
         Request::Done(Ending::Returned { .. })
             | Request::Actor(ActorRequest::Done(_, Ending::Returned { .. }))
+            | Request::InnerStepEnded { .. }
             | Request::Release(_)
             | Request::Unpin(_)
     )
+}
+
+/// `None` unless the batch has the end of an inner step that has returned.
+fn time_of_inner_step(batch: &[Request]) -> Option<u32> {
+    batch.windows(2).find_map(|pair| match pair {
+        [Request::InnerStepEnded { .. }, Request::Done(Ending::Returned { ran_us, .. })] => Some(*ran_us),
+        _ => None,
+    })
 }
 
 /// A task must never see this error, since it might catch it and return something else.

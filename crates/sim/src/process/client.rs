@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
+use tenure_core::timing::TICK;
 use tenure_core::{
     Call, Caller, Cover, DormantGroup, DormantRequest, Ending, Event, Extent, FunctionId, Job, OwnerId,
     Payload, Reply, Request, RequestId, ResultId, Role, Sealed, Seq, SiteId, TaskId, Template, TemplateId,
@@ -36,6 +37,9 @@ pub struct Client {
     pub job: Arc<Job>,
     pub events: VecDeque<Event>,
     pub replies: VecDeque<Reply>,
+    /// How many of the last events are in its ring, and have not woken the node.
+    pub unannounced: usize,
+    pub is_in_inner_step: bool,
     /// The latest stretch for which a task does nothing at all.
     pub stall: Range<Time>,
     pub is_in_task: bool,
@@ -61,7 +65,9 @@ impl Client {
             events: VecDeque::new(),
             replies: VecDeque::new(),
             stall: Range::default(),
+            unannounced: 0,
             is_in_task: false,
+            is_in_inner_step: false,
             is_timed: false,
             is_disrupted: false,
             has_met_fault: false,
@@ -75,7 +81,15 @@ impl Client {
 
     pub fn push(&mut self, event: Event, env: &mut Env) {
         self.events.push_back(event);
-        env.soon(env.pace.channel, Action::ToNode(self.id));
+        self.unannounced += 1;
+        self.announce(env);
+    }
+
+    /// Has the node read all that the process has said.
+    pub fn announce(&mut self, env: &mut Env) {
+        for _ in 0..std::mem::take(&mut self.unannounced) {
+            env.soon(env.pace.channel, Action::ToNode(self.id));
+        }
     }
 
     pub fn send(&mut self, request: Request, env: &mut Env) {
@@ -84,8 +98,21 @@ impl Client {
 
     pub fn done(&mut self, ending: Ending, scene: &mut Scene) {
         scene.oracle.history.life_mut(self.id).said_done();
+        // A real node reads the ring before it enforces a time limit.
+        let may_wait = self.is_in_inner_step && !self.is_timed && matches!(ending, Ending::Returned { .. });
+        if std::mem::take(&mut self.is_in_inner_step) {
+            let clock_us = scene.env.now().micros;
+            self.events.push_back(Event::Request(self.id.process, Request::InnerStepEnded { clock_us }));
+            self.unannounced += 1;
+        }
         (self.is_in_task, self.is_timed) = (false, false);
-        self.send(Request::Done(ending), scene.env);
+        if may_wait {
+            self.events.push_back(Event::Request(self.id.process, Request::Done(ending)));
+            self.unannounced += 1;
+            scene.env.agenda.after(TICK, Action::ReadRing(self.id));
+        } else {
+            self.send(Request::Done(ending), scene.env);
+        }
     }
 
     pub fn ask(&mut self, request: impl FnOnce(RequestId) -> Request, env: &mut Env) -> RequestId {

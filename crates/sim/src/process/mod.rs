@@ -190,6 +190,7 @@ impl Process {
         self.death = Some(death);
         self.threads.clear();
         self.client.unmap_all(scene.store);
+        self.client.announce(scene.env);
         scene.env.soon(scene.env.pace.channel, Action::ToNode(id));
         scene.oracle.died(id, death, self.worker.running().map(|run| run.task), scene.env)
     }

@@ -69,6 +69,13 @@ impl Worker {
             && !self.is_awaiting_kill
             && let Some(reply) = self.queue.pop_front()
         {
+            if self.queue.is_empty() {
+                client.announce(scene.env);
+            }
+            scene
+                .env
+                .coverage
+                .add("worker: went on without waking its node", (client.unannounced > 0).into());
             match reply {
                 Reply::Define(template) => drop(self.templates.insert(template.id, template.renames.clone())),
                 Reply::Run(_) if client.is_disrupted => self.decline(client, scene),
@@ -82,6 +89,9 @@ impl Worker {
                 Reply::Run(_) => scene.env.coverage.count("worker: lost a claim"),
                 _ => self.templates.clear(),
             }
+        }
+        if self.running.is_none() {
+            client.announce(scene.env);
         }
         Ok(None)
     }
@@ -121,7 +131,7 @@ impl Worker {
         scene: &mut Scene,
     ) -> Checked<Thread> {
         let task = assignment.task;
-        client.is_in_task = true;
+        (client.is_in_task, client.is_in_inner_step) = (true, assignment.is_inner_step);
         let call = scene.oracle.started(task, client.id, assignment.confinement, scene.env);
         scene.oracle.check_runs_once(&call, scene.env)?;
         scene.oracle.check_runs_alone(&call, client.id, scene.env)?;

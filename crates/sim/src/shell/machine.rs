@@ -205,6 +205,7 @@ impl Machine {
 
     pub fn revoke(&mut self, process: ProcessId, turn: u64, env: &mut Env) {
         if let Some(worker) = self.processes.get_mut(&process) {
+            worker.client.announce(env);
             self.answers.push_back(Event::Revoked { process, claimed: worker.swap_turnstile(turn) });
             env.soon(env.pace.poll, Action::Answers(self.id));
             env.coverage.count("worker: revoked");
