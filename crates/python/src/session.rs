@@ -20,6 +20,7 @@ use crate::errors::{self, ObjectStoreFullError};
 use crate::handle::ObjectRef;
 use crate::loading::Loader;
 use crate::misses::Misses;
+use crate::room::{Room, Rooms};
 use crate::sites::Sites;
 use crate::template::Registry;
 use crate::value::{Encoded, Source};
@@ -35,6 +36,7 @@ pub struct Session {
     pub templates: Arc<Registry>,
     pub sites: Sites,
     pub misses: Arc<Misses>,
+    pub rooms: Rooms,
     arena: Arena,
     loader: Loader,
     next_seq: AtomicU64,
@@ -50,12 +52,6 @@ pub struct Unsent {
     handles: Vec<Py<ObjectRef>>,
 }
 
-/// An extent that is this process's to write.
-struct Room {
-    channel: Arc<Channel>,
-    extent: Option<Extent>,
-}
-
 impl Session {
     pub fn new(channel: Arc<Channel>, owner: OwnerId, job: Arc<Job>, arena: Arena) -> Self {
         let templates = Registry::new(Arc::clone(&channel));
@@ -67,6 +63,7 @@ impl Session {
             sites: Sites::default(),
             loader: Loader::new(arena.clone()),
             misses: Arc::default(),
+            rooms: Rooms::default(),
             arena,
             next_seq: AtomicU64::new(0),
             known_seq: AtomicU64::new(0),
@@ -236,11 +233,10 @@ impl Session {
             let checksum = tenure_store::checksum(&blob);
             (Payload::Bytes(blob), checksum, meaning, None)
         } else {
-            let extent = match self.create(py, size)? {
-                Ok(extent) => extent,
+            let (extent, mut room) = match self.rooms.create(py, &self.channel, size)? {
+                Ok(room) => (room.extent(), Some(room)),
                 Err(full) => return Ok(Err(full)),
             };
-            let mut room = Some(Room { channel: Arc::clone(&self.channel), extent: Some(extent) });
             let (checksum, meaning) = self.write(py, &layout, extent, &mut room, digesting)?;
             (Payload::Written(extent), checksum, meaning, room)
         };
@@ -250,13 +246,6 @@ impl Session {
         let (doubt, opaque_type) = (value.doubt(py), value.take_opaque_type());
         let sealed = Sealed { payload, checksum, digest, opaque_type, doubt, inner };
         Ok(Ok(Unsent { sealed, room, handles: value.into_handles() }))
-    }
-
-    fn create(&self, py: Python<'_>, size: u64) -> PyResult<Result<Extent, StoreFull>> {
-        match self.channel.ask(py, None, |request| Request::Create { request, size })? {
-            Reply::Created { extent: Some(extent), .. } => Ok(extent),
-            reply => unreachable!("{reply:?} answers a Create that did not expire"),
-        }
     }
 }
 
@@ -272,18 +261,8 @@ impl Unsent {
     }
 
     /// The caller must post the value, and only then drop the handles.
-    pub fn send(mut self) -> (Sealed, Vec<Py<ObjectRef>>) {
-        if let Some(room) = &mut self.room {
-            room.extent = None;
-        }
+    pub fn send(self) -> (Sealed, Vec<Py<ObjectRef>>) {
+        self.room.into_iter().for_each(Room::send);
         (self.sealed, self.handles)
-    }
-}
-
-impl Drop for Room {
-    fn drop(&mut self) {
-        if let Some(extent) = self.extent {
-            self.channel.post(Request::Discard(extent));
-        }
     }
 }

@@ -172,6 +172,12 @@ pub enum Request {
     InnerStepEnded {
         clock_us: u64,
     },
+    /// Asks for extents of this size for the outputs of a stretch's next steps, so that those need no `Create`. Answered at
+    /// once by `Spares`.
+    CreateSpares {
+        request: RequestId,
+        size: u64,
+    },
 }
 
 /// What a worker has to do before it ends: handlers and finalizers to run, and files to close.
@@ -374,6 +380,8 @@ pub enum Reply {
     /// The worker is about to be killed. Abandon any task, do the [`ExitWork`], and run nothing more.
     WindUp,
     ExitLosses(RequestId, Box<ExitLosses>),
+    /// Each is as if from `Created`. There are none unless the store has plenty of free memory.
+    Spares(RequestId, Vec<Extent>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

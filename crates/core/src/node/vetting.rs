@@ -43,7 +43,9 @@ impl Node {
                 let is_held = self.owners.of(process).is_some_and(|owner| owner.is_held(*seq));
                 require(is_held, "a put that it does not hold")
             }
-            Request::Create { size, .. } => require(*size > 0, "room for nothing"),
+            Request::Create { size, .. } | Request::CreateSpares { size, .. } => {
+                require(*size > 0, "room for nothing")
+            }
             Request::Hold { results, .. } => self.vet_names(worker, results),
             Request::Get { request, .. }
             | Request::Wait { request, .. }

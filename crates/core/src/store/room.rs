@@ -25,7 +25,11 @@ use super::space::padded;
 use crate::context::Context;
 use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use crate::work::{STEPS_PER_POLL, take_steps};
-use crate::{CopyId, Extent, OwnerId, ProcessId, RequestId, StoreFull, Time};
+use crate::{CARRIED_BYTES, CopyId, Extent, OwnerId, ProcessId, RequestId, StoreFull, Time};
+
+/// A worker is given at most this much spare room at a time, and at most one part in so many of the budget.
+const SPARES_BYTES: u64 = 2 << 20;
+const SPARES_SHARE: u64 = 32;
 
 const HOLD_BACK: Duration = Duration::from_millis(200);
 
@@ -241,6 +245,17 @@ impl Room {
             self.spill_for(size, objects, cx);
         }
         Ok(objects.extents.allocate_memory(size))
+    }
+
+    /// Room that nobody needs yet. It evicts nothing, and leaves half of the budget free.
+    pub fn admit_spares(&self, size: u64, objects: &mut ObjectTable) -> Vec<Extent> {
+        let free_bytes = (self.budget / 2).saturating_sub(objects.extents.memory_bytes());
+        let bytes = if self.line.is_empty() {
+            free_bytes.min(self.budget / SPARES_SHARE).min(SPARES_BYTES)
+        } else {
+            0
+        };
+        (0..bytes / size.max(CARRIED_BYTES)).map(|_| objects.extents.allocate_memory(size)).collect()
     }
 
     /// Makes room by dropping restored and cached copies only, unless others are waiting. Returns whether it has.

@@ -212,6 +212,7 @@ impl Contents {
                 Topic::Stream(stream)
             }
             Reply::Created { request, .. }
+            | Reply::Spares(request, _)
             | Reply::Supplied { request, .. }
             | Reply::Whereabouts(request, _)
             | Reply::Provenance(request, _)

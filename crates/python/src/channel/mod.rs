@@ -170,13 +170,15 @@ impl Channel {
     /// The same, between a worker's tasks. If it has plenty more, the node may not hear for a few milliseconds.
     pub fn flush_outcome(&self) {
         if let Transport::Socket(socket) = &self.transport {
-            socket.flush_outcome(|count| {
-                if self.mailbox.count_orders() <= count {
-                    self.catch_up();
-                }
-                self.mailbox.count_orders() > count
-            });
+            socket.flush_outcome(|count| self.has_more_orders_than(count));
         }
+    }
+
+    pub fn has_more_orders_than(&self, count: usize) -> bool {
+        if self.mailbox.count_orders() <= count {
+            self.catch_up();
+        }
+        self.mailbox.count_orders() > count
     }
 
     /// Flushes, then waits for a reply. `None` may also come early, for a signal. Call it without the GIL.

@@ -192,6 +192,7 @@ fn is_routine(request: &Request) -> bool {
         Request::Done(Ending::Returned { .. })
             | Request::Actor(ActorRequest::Done(_, Ending::Returned { .. }))
             | Request::InnerStepEnded { .. }
+            | Request::Discard(_)
             | Request::Release(_)
             | Request::Unpin(_)
     )

@@ -40,6 +40,7 @@ pub struct Client {
     /// How many of the last events are in its ring, and have not woken the node.
     pub unannounced: usize,
     pub is_in_inner_step: bool,
+    spares: Vec<Extent>,
     /// The latest stretch for which a task does nothing at all.
     pub stall: Range<Time>,
     pub is_in_task: bool,
@@ -68,6 +69,7 @@ impl Client {
             unannounced: 0,
             is_in_task: false,
             is_in_inner_step: false,
+            spares: Vec::new(),
             is_timed: false,
             is_disrupted: false,
             has_met_fault: false,
@@ -104,6 +106,8 @@ impl Client {
             let clock_us = scene.env.now().micros;
             self.events.push_back(Event::Request(self.id.process, Request::InnerStepEnded { clock_us }));
             self.unannounced += 1;
+        } else {
+            self.discard_spares(scene);
         }
         (self.is_in_task, self.is_timed) = (false, false);
         if may_wait {
@@ -293,6 +297,30 @@ impl Client {
     pub fn begin_write(&mut self, extent: Extent, store: &mut Store) -> Checked {
         self.locked.push(extent);
         store.begin_write(extent)
+    }
+
+    /// An inner step that has no spare room of this size asks for some, for the next steps.
+    pub fn take_spare(&mut self, size: u64, scene: &mut Scene) -> Option<Extent> {
+        let spare = self.spares.pop_if(|it| it.len == size);
+        scene.env.coverage.add("worker: used spare room", spare.is_some().into());
+        if spare.is_none() && self.is_in_inner_step {
+            self.discard_spares(scene);
+            self.ask(|request| Request::CreateSpares { request, size }, scene.env);
+        }
+        spare
+    }
+
+    pub fn keep_spares(&mut self, extents: Vec<Extent>, scene: &mut Scene) -> Checked {
+        extents.iter().try_for_each(|&it| self.begin_write(it, scene.store))?;
+        self.spares.extend(extents);
+        if !self.is_in_inner_step {
+            self.discard_spares(scene);
+        }
+        Ok(())
+    }
+
+    pub fn discard_spares(&mut self, scene: &mut Scene) {
+        std::mem::take(&mut self.spares).into_iter().for_each(|it| self.discard(it, scene));
     }
 
     pub fn discard(&mut self, extent: Extent, scene: &mut Scene) {

@@ -223,6 +223,7 @@ impl Process {
                 self.work(scene)
             }
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
+            Reply::Spares(_, extents) => self.client.keep_spares(extents, scene),
             Reply::WindUp | Reply::ExitLosses(..) => {
                 unreachable!("no worker here has work to do at its exit")
             }

@@ -91,6 +91,7 @@ impl Worker {
             }
         }
         if self.running.is_none() {
+            client.discard_spares(scene);
             client.announce(scene.env);
         }
         Ok(None)

@@ -409,7 +409,11 @@ impl Thread {
             client.send(Request::Actor(ActorRequest::Serve { concurrency }), scene.env);
             return Progress::Served(concurrency);
         }
-        if let Some(size) = attempt.make_outputs(&self.row, scene) {
+        while let Some(size) = attempt.make_outputs(&self.row, scene) {
+            if let Some(spare) = client.take_spare(size, scene) {
+                attempt.write_output_at(spare);
+                continue;
+            }
             self.create(size, Question::RoomForOutput, client, scene.env);
             return Progress::Waiting;
         }
