@@ -1,6 +1,7 @@
 """Chains whose handles are dropped before they start, which their owner sends as stretches. Each step stays a task."""
 
 import os
+import time
 
 import pytest
 
@@ -8,7 +9,7 @@ import tenure
 from support.clusters import ON_MODEL
 from support.tasks import digest, finish, gated, get, noise
 from support.trace import eventually
-from tenure.exceptions import TaskCancelledError, TaskError, WorkerCrashedError
+from tenure.exceptions import TaskCancelledError, TaskError, TaskTimeoutError, WorkerCrashedError
 
 DEPTH, STATE_BYTES = 20, 8 << 10
 
@@ -22,6 +23,8 @@ def step(trace, state, number: int, mishap: str | None = None):
         os._exit(1)
     if mishap == "stops":
         trace.stop_at("middle")
+    if mishap == "hangs":
+        time.sleep(600)
     return state + 1
 
 
@@ -35,8 +38,8 @@ def open_start(trace) -> None:
     trace.open("start")
 
 
-def chain(trace, mishaps=None, function=step) -> tenure.ObjectRef:
-    state = held_up(trace, noise(1, STATE_BYTES))
+def chain(trace, mishaps=None, function=step, size=STATE_BYTES) -> tenure.ObjectRef:
+    state = held_up(trace, noise(1, size))
     for number in range(DEPTH):
         state = function.remote(trace, state, number, (mishaps or {}).get(number))
     open_start(trace)
@@ -85,6 +88,45 @@ def test_a_step_that_keeps_crashing_fails_the_steps_after_it(pair, trace):
         get(chain(trace, {5: "crashes"}))
     assert runs(trace)[:5] == [1] * 5
     assert runs(trace)[6:] == [0] * (DEPTH - 6)
+
+
+def test_a_step_that_hangs_meets_its_own_time_limit_and_repeats_no_other(pair, trace):
+    with pytest.raises(TaskTimeoutError):
+        get(chain(trace, {12: "hangs"}, step.options(timeout=3, max_retries=0)))
+    assert runs(trace) == [1] * 13 + [0] * (DEPTH - 13)
+
+
+@pytest.mark.parametrize("mishap", [None, "crashes once", "raises"])
+def test_steps_with_large_values_leave_no_spare_room_behind(cluster, trace, mishap):
+    cluster.start(cpus=1)
+    size = 100 << 10
+    last = chain(trace, {9: mishap}, size=size)
+    if mishap == "raises":
+        with pytest.raises(TaskError, match="step 9"):
+            get(last)
+    else:
+        assert digest(get(last)) == digest(noise(1, size) + DEPTH)
+    assert runs(trace)[:9] == [1] * 9
+    del last
+    cluster.wait_until_empty()
+
+
+def test_steps_that_the_node_hears_of_together_keep_their_own_times(cluster, trace):
+    @tenure.remote
+    def nap(state):
+        time.sleep(0.002)
+        return state
+
+    cluster.start(cpus=1)
+    state, depth = held_up(trace, 0), 200
+    for _ in range(depth):
+        state = nap.remote(state)
+    open_start(trace)
+    get(state)
+    took_us = sorted(it["dur"] for it in tenure.timeline() if it["name"].endswith("nap"))
+    assert len(took_us) == depth
+    # Timed by their arrival, most would seem to have taken no time. Load can only lengthen them.
+    assert took_us[depth // 2] >= 2_000
 
 
 def test_cancelling_the_last_step_leaves_the_others_to_run(pair, trace):

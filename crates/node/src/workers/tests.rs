@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open};
 use tempfile::TempDir;
-use tenure_core::{Printed, Request};
+use tenure_core::{Ending, Printed, Request};
 use tenure_link::WorkerPass;
-use tenure_store::Turnstile;
+use tenure_store::{Ring, Turnstile};
 
 use super::*;
 use crate::alarm::Alarm;
@@ -31,6 +31,7 @@ struct StandIn {
     process: Child,
     channel: UnixStream,
     turnstile: Turnstile,
+    ring: Ring,
 }
 
 impl Rig {
@@ -60,11 +61,12 @@ impl Rig {
         let process = Command::new("sleep").arg("600").spawn().unwrap();
         let (ours, channel) = UnixStream::pair().unwrap();
         let (turnstile, turnstile_fd) = Turnstile::create().unwrap();
+        let ring = Ring::map(&turnstile_fd).unwrap();
         let pidfd = pidfd_open(Pid::from_child(&process), PidfdFlags::empty()).unwrap();
         let descriptors = vec![ours.into(), turnstile_fd, pidfd, tempfile::tempfile().unwrap().into()];
         rig.workers.hear(News::Born { process: WORKER, pid: process.id(), descriptors }, &mut rig.events);
         assert_eq!(rig.events.pop(), Some(Event::Spawned(WORKER)));
-        (rig, StandIn { process, channel, turnstile })
+        (rig, StandIn { process, channel, turnstile, ring })
     }
 
     async fn run_until(&mut self, done: impl Fn(&Self) -> bool) {
@@ -189,6 +191,18 @@ async fn a_revoked_turn_cannot_be_claimed() {
     rig.workers.revoke(WORKER, 5, &mut rig.events);
     assert_eq!(rig.events, [Event::Revoked { process: WORKER, claimed: 1 }]);
     assert!(!worker.turnstile.claim(1) && worker.turnstile.claim(5));
+}
+
+#[tokio::test]
+async fn a_worker_whose_turns_are_revoked_can_leave_no_step_unread() {
+    let (mut rig, mut worker) = Rig::with_worker();
+    let (mut outbox, done) = (Outbox::default(), Request::Done(Ending::Abandoned));
+    outbox.push(&done).unwrap();
+    worker.ring.set_open(Urgency::Unawaited, true);
+    assert!(outbox.offer(|frames| worker.ring.add(Urgency::Unawaited, 0, frames)));
+    rig.workers.revoke(WORKER, 5, &mut rig.events);
+    assert_eq!(rig.events, [Event::Request(WORKER, done), Event::Revoked { process: WORKER, claimed: 0 }]);
+    assert!(!worker.ring.is_open(Urgency::Unawaited));
 }
 
 #[tokio::test]

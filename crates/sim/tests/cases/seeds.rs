@@ -55,6 +55,8 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
         "message: a stretch follows",
         "message: several steps have ended",
         "owner: has bundled calls",
+        "worker: went on without waking its node",
+        "worker: used spare room",
     ] {
         assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
     }
