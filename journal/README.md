@@ -179,6 +179,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
 | [what-bounds-speed](what-bounds-speed.md) | A true limit for the main job, and the profile of each goal that is missed. |
+| [a-workers-loop](a-workers-loop.md) | A worker goes through a stretch without waking its node, and what a step still costs. |
 | [wake-ups](wake-ups.md) | Outcomes left in shared memory, and polling for a lone call. |
 | [task-cost](task-cost.md) | Fewer cache misses for each task, and a queue in which a busy node starved its peers. |
 | [quick-pickles](quick-pickles.md) | Native pickles of plain data, classes that are pickled once, and workers that outlast a Dask graph. |
