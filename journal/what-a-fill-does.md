@@ -89,6 +89,11 @@ These were considered and not built. The reasons come from the existing tests' p
 - A count that names a file which native code writes (hedge-13), and a key of a cache that is declared `local`.
 - A command that is a free function, and a library's static state (known-25).
 
+## The long run of the fork oracle
+
+20,000 calls with caches, half with the variables in the script, gave 528 wrong answers. All came from one bug outside the caches ([oracle-1](bugs/oracle-1-a-collected-global-comes-back.md)), in the script's half, which gave none after its fix.
+Another 7,000 calls of tasks, batches, actors and per-worker objects gave no wrong answer, and 177 raised `StateError`.
+
 ## A mistake on the way
 
 The first version read the job's id as a task would. That marks a worker's results as doubtful, so every result after a miss got a second copy, and none was rebuilt.
