@@ -75,9 +75,9 @@ impl Story {
                 self.tasks.extend(stretch.attempts().map(|it| ((from, it.id), it.task)));
                 None
             }
-            Message::Ended { attempt, .. } | Message::StepsEnded { attempt, .. } => {
-                self.tasks.get(&(to, attempt))
-            }
+            Message::Ended { attempt, .. }
+            | Message::StepsEnded { attempt, .. }
+            | Message::StepsHandedBack { last: attempt, .. } => self.tasks.get(&(to, attempt)),
             Message::Settled(attempt) | Message::Stop { attempt, .. } => self.tasks.get(&(from, attempt)),
             _ => None,
         };

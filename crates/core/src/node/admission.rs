@@ -67,7 +67,8 @@ impl Node {
             }
             Message::StepsEnded { passed, attempt, outcome } => self
                 .check_ended(from, *attempt, outcome)
-                .and_then(|()| self.admit_passed(from, passed, *attempt)),
+                .and_then(|()| self.admit_steps(from, AttemptId(attempt.0 - passed.len() as u64), *attempt)),
+            Message::StepsHandedBack { first, last } => self.admit_steps(from, *first, *last),
             Message::Ended { attempt, outcome } | Message::Withheld { attempt, outcome } => {
                 self.check_ended(from, *attempt, outcome)
             }

@@ -59,6 +59,10 @@ impl Message {
                 outputs.iter().try_for_each(Output::check_limits)
             }
             Self::StepsEnded { .. } => Err(Violation("steps that were passed on to one with no outputs")),
+            Self::StepsHandedBack { first, last } => require(
+                (1..crate::STRETCH_STEPS_LIMIT as u64).contains(&last.0.saturating_sub(first.0)),
+                "a number of steps out of range",
+            ),
             Self::Relay(relay) => relay.update.check_limits(),
             Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
             Self::Actor(message) => message.check_limits(),

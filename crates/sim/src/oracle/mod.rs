@@ -335,6 +335,10 @@ impl Oracle {
                         ended.map(|(attempt, outcome)| Message::Ended { attempt, outcome }).collect();
                     self.overhear(from, to, &ended, now);
                 }
+                Message::StepsHandedBack { first, last } => {
+                    let ended = |id| Message::Ended { attempt: AttemptId(id), outcome: Outcome::HandedBack };
+                    self.overhear(from, to, &(first.0..=last.0).map(ended).collect::<Vec<_>>(), now);
+                }
                 Message::Listed { ref refused } => self.refusals.extend(refused.iter().map(|it| (to, it.0))),
                 Message::Ended { attempt, ref outcome } => {
                     let Some(&task) = self.attempts.get(&(to, attempt)) else { continue };

@@ -54,6 +54,7 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
         "message: a stretch",
         "message: a stretch follows",
         "message: several steps have ended",
+        "message: a stretch is handed back whole",
         "owner: has bundled calls",
         "worker: went on without waking its node",
         "worker: used spare room",
