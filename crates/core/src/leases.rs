@@ -26,6 +26,9 @@ pub(crate) const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
 /// A node that wakes only for its heartbeats still has time to renew a lease that is fresh for this much longer.
 const RENEW_BEFORE: Duration = Duration::from_millis(750);
 
+/// Along with an outcome it is renewed earlier, so that neither the request nor its answer needs a write of its own.
+const RENEW_EARLY_BEFORE: Duration = RENEW_BEFORE.saturating_add(Duration::from_millis(200));
+
 /// A submitter whose answers are late is asked this often, or two of its answers together could take as long as a lease.
 const ASK_SLOW_EVERY: Duration = Duration::from_secs(2);
 const MOST_UNANSWERED: usize = 10;
@@ -52,6 +55,8 @@ pub(crate) struct Leases {
     by_submitter: BTreeMap<NodeId, Lease>,
     /// The answer to a request that was made before this grants nothing, since the machine has been suspended meanwhile.
     resumed: Time,
+    /// The submitters with many runners that have been asked since the last poll.
+    just_asked: Vec<NodeId>,
     /// The attempts here, running or ended, whose children may be unfinished.
     parents: BTreeMap<SlotId, Parent>,
     /// Those that have been given up. Their submitters may not wait for them, so their children's leases are not renewed.
@@ -85,6 +90,8 @@ struct Lease {
     late_since: Option<Time>,
     /// Until then it is asked for on every tick, since a new attempt lags and probably will not for long.
     eager_until: Time,
+    /// As in [`Message::Lease`].
+    has_many_runners: bool,
 }
 
 /// When a lease ends for attempts of level 0.
@@ -200,8 +207,31 @@ impl Leases {
         self.confirm(submitter, Time::default(), cx);
     }
 
+    pub fn has_many_runners(&self, submitter: NodeId) -> bool {
+        self.by_submitter.get(&submitter).is_some_and(|it| it.has_many_runners)
+    }
+
+    pub fn note_many_runners(&mut self, submitter: NodeId, has_many: bool) {
+        self.by_submitter.entry(submitter).and_modify(|it| it.has_many_runners = has_many);
+    }
+
+    /// Call it while a message is going to the submitter.
+    pub fn renew_early(&mut self, submitter: NodeId, cx: &mut Context) {
+        if self.has_many_runners(submitter) {
+            self.ask_if_due(submitter, Time::default(), RENEW_EARLY_BEFORE, cx);
+        }
+    }
+
+    pub fn take_just_asked(&mut self) -> impl Iterator<Item = NodeId> {
+        self.just_asked.drain(..)
+    }
+
     /// Renews the lease, and does so too if it is older than `since`.
     pub fn confirm(&mut self, submitter: NodeId, since: Time, cx: &mut Context) {
+        self.ask_if_due(submitter, since, RENEW_BEFORE, cx);
+    }
+
+    fn ask_if_due(&mut self, submitter: NodeId, since: Time, renew_before: Duration, cx: &mut Context) {
         if cx.roster.is_dead(submitter) {
             return;
         }
@@ -211,7 +241,7 @@ impl Leases {
         }
         let covers_children = lease.childless_attempts < CHILDLESS_ATTEMPTS
             && (lease.has_had_children || !cx.roster.is_too_large_to_sweep());
-        let is_due = lease.fresh_until <= cx.now + RENEW_BEFORE
+        let is_due = lease.fresh_until <= cx.now + renew_before
             || lease.confirmed < since
             || (covers_children && !lease.covers_children)
             || (cx.now < lease.eager_until && cx.now - lease.confirmed >= TICK);
@@ -234,6 +264,7 @@ impl Leases {
                 submitter,
                 Message::AskLease { covers_children },
             );
+            self.just_asked.extend(lease.has_many_runners.then_some(submitter));
         }
         lease.ask_for_extension_if_due(submitter, cx);
     }

@@ -31,8 +31,8 @@ const NEWS_BEATS: u32 = 6;
 /// With no beat, news waits this long on a node that has lately sent something. A quieter one would wake only to send it.
 const GATHER_FOR: Duration = Duration::from_millis(20);
 
-/// A store that is to free some small copies is told along with the next message, which is a ping at the latest
-/// if it has tasks of this node's.
+/// A store that is to free some small copies is told along with the next message, which is usually a ping or a lease
+/// at the latest if it has tasks of this node's.
 pub(crate) const FREE_WITHIN: Duration = PING_AFTER.saturating_add(TICK.saturating_mul(2));
 
 /// A batch is due once it has so many messages, or is about so many bytes, whose memory is better used again while it is warm.
@@ -81,7 +81,7 @@ impl Patience {
             {
                 (Self::Report, outputs.iter().map(Output::stored_bytes).sum())
             }
-            Message::Load(_) => (Self::Report, 0),
+            Message::Load(_) | Message::StepsReturned(_) => (Self::Report, 0),
             _ => (Self::None, 0),
         }
     }
@@ -233,7 +233,7 @@ mod tests {
 
     #[test]
     fn a_message_that_cannot_wait_takes_the_earlier_ones_along() {
-        let lease = Message::Lease { granted: at_ms(0), lags_ms: Vec::new() };
+        let lease = Message::Lease { granted: at_ms(0), lags_ms: Vec::new(), has_many_runners: false };
         for message in [Message::Ping, Message::Pong, Message::GiveUp(AttemptId(1)), lease] {
             let mut outbox = with_report();
             push(&mut outbox, message.clone());

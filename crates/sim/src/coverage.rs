@@ -30,6 +30,7 @@ impl Coverage {
             Message::StepsEnded { .. } => "message: several steps have ended",
             Message::Beat { ms: 1.. } => "message: a beat",
             Message::StepsHandedBack { .. } => "message: a stretch is handed back whole",
+            Message::StepsReturned(_) => "message: steps are counted",
             Message::GiveUp(_) => "message: give up",
             Message::Sweep { .. } => "message: sweep",
             Message::Lease { lags_ms, .. } if !lags_ms.is_empty() => "message: a lease lags",

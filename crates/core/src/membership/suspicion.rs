@@ -6,6 +6,9 @@
 //! A message may have been held up for any length of time, so it does not prove that its sender still lives.
 //! The answer to a ping does, as of when the ping was sent. A peer has at most one ping to answer.
 //!
+//! A runner asks for a lease about twice a second. A node that waits for many of them takes those requests in place of pings, and
+//! pings only one whose request is overdue. Its silence counts from its last message all the same.
+//!
 //! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
 //! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
 //! longer if late peers keep turning out to be alive (`overload.rs`), and no longer if they share one other machine.
@@ -32,6 +35,9 @@ use crate::{Incarnation, Map, NodeId, Time};
 /// The answer to a ping that is no older than this ends the watch. An older one is followed by another ping.
 const FRESH: Duration = PING_AFTER.saturating_mul(2);
 
+/// A runner that still has attempts asks for its next lease within this long, even if it wakes only for its heartbeats.
+const LEASE_ASKED_WITHIN: Duration = HEARTBEAT.saturating_add(TICK);
+
 /// The head is asked about a peer that has been unproven for this long, well before any read gives up on it.
 const ASK_HEAD_AFTER: Duration = Duration::from_secs(3);
 
@@ -55,6 +61,8 @@ pub(crate) struct Suspicion {
     suspects: BTreeSet<NodeId>,
     /// When each peer was last heard.
     last_heard: Map<NodeId, Time>,
+    /// The runners that are not pinged before their next requests for leases are due, and when that is.
+    request_due: FxHashMap<NodeId, Time>,
     inbound_lag: InboundLag,
     overload: Overload<NodeId>,
     /// `None` on a node with CPUs, which can run work again itself.
@@ -97,6 +105,11 @@ pub(crate) struct Overdue {
 }
 
 impl Suspicion {
+    /// The runner has just asked for a lease, and its next request is to stand for a ping.
+    pub fn expect_lease_request(&mut self, runner: NodeId, now: Time) {
+        self.request_due.insert(runner, now + LEASE_ASKED_WITHIN);
+    }
+
     pub fn watch_for_isolation(&mut self) {
         self.isolation = Some(Isolation::default());
     }
@@ -231,6 +244,7 @@ impl Suspicion {
     /// One of the two nodes has died.
     pub fn forget(&mut self, node: NodeId) {
         self.last_heard.remove(&node);
+        self.request_due.remove(&node);
         self.suspects.remove(&node);
         self.watches.remove(&node);
     }
@@ -377,12 +391,14 @@ impl Suspicion {
         let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now, remote_machine));
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
+            let due = (silence >= PING_AFTER).then(|| self.request_due.get(&node)).flatten();
+            let ping_after = due.map_or(PING_AFTER, |&due| PING_AFTER.max(due - watch.silent_since));
             // A node that is behind counts no silence, but must not give up on a peer that it has never asked.
-            let is_ping_due = silence >= PING_AFTER || now - watch.unproven_since >= SUSPECT_AFTER;
+            let is_ping_due = silence >= ping_after || now - watch.unproven_since >= SUSPECT_AFTER;
             match &mut watch.stage {
                 Stage::Waiting if is_ping_due => {
                     // However late the ping is, it gets its full time to be answered.
-                    watch.silent_since = watch.silent_since + silence.saturating_sub(PING_AFTER);
+                    watch.silent_since = watch.silent_since + silence.saturating_sub(ping_after);
                     watch.stage = Stage::Pinged { at: now };
                     overdue.to_ping.push(node);
                 }
@@ -501,6 +517,19 @@ mod tests {
         suspicion.expect(NodeId(1), start);
         suspicion.tick(TICK, start, |_| None);
         assert!(suspicion.silence(NodeId(1), start + Duration::from_secs(20)) <= OWN_PAUSE);
+    }
+
+    #[test]
+    fn a_runner_is_pinged_only_when_its_request_is_overdue_and_is_suspected_no_later() {
+        let (mut suspicion, start) = (Suspicion::default(), Time::default());
+        suspicion.expect_lease_request(NodeId(1), start);
+        suspicion.expect(NodeId(1), start);
+        let mut ticks = (1..100).map(|count| TICK * count);
+        let mut first = |is_named: fn(Overdue) -> bool| {
+            ticks.find(|&waited| is_named(suspicion.tick(TICK, start + waited, |_| None)))
+        };
+        assert_eq!(first(|it| !it.to_ping.is_empty()), Some(LEASE_ASKED_WITHIN));
+        assert_eq!(first(|it| !it.suspected.is_empty()), Some(SUSPECT_AFTER));
     }
 
     #[test]

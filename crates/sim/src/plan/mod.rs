@@ -93,6 +93,8 @@ pub struct Pace {
     /// With few, a table of a few entries takes many polls to go through, as one of millions does on a real node.
     pub steps_per_poll: usize,
     pub beat_rule: BeatRule,
+    /// Submitters thin out pings and reports, as they do in a large fleet.
+    pub are_runners_many: bool,
 }
 
 impl Default for Pace {
@@ -107,6 +109,7 @@ impl Default for Pace {
             steps_per_poll: tenure_core::work::STEPS_PER_POLL,
             beat_rule: BeatRule::default(),
             failed_spawns: 0.0,
+            are_runners_many: false,
             broken_transfers: 0.0,
             corrupt_transfers: 0.0,
             corrupt_spills: 0.0,

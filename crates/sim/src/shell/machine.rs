@@ -94,6 +94,9 @@ impl Machine {
         };
         let mut core = Node::new(config, env.now() + clock_offset);
         core.set_beat_rule(env.pace.beat_rule);
+        if env.pace.are_runners_many {
+            core.take_runners_for_many();
+        }
         Self {
             id,
             slot,

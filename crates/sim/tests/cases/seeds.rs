@@ -54,6 +54,7 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
         "message: a stretch",
         "message: a stretch follows",
         "message: several steps have ended",
+        "message: steps are counted",
         "message: a stretch is handed back whole",
         "owner: has bundled calls",
         "worker: went on without waking its node",
@@ -73,6 +74,14 @@ fn the_first_seeds_keep_every_promise_with_a_beat_on_the_links() {
 fn no_step_of_a_stretch_runs_twice_without_a_fault() {
     for seed in 0..100 {
         passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_stretches(seed) });
+    }
+}
+
+#[test]
+fn no_step_runs_twice_without_a_fault_when_pings_and_reports_are_thinned_out() {
+    for seed in 0..100 {
+        let pace = Pace { are_runners_many: true, ..Pace::default() };
+        passes(&Plan { faults: Vec::new(), pace, ..Plan::with_stretches(seed) });
     }
 }
 

@@ -163,6 +163,8 @@ pub(super) struct Run {
     pub backup: Option<AttemptId>,
     /// Whether any attempt has been sent to a node, even one that has ended since.
     pub was_sent: bool,
+    /// How many of its steps, with its own as the last, the job's progress already shows as succeeded.
+    pub steps_counted: u8,
     /// Set while [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
     pub leave: Option<Leave>,
     /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
@@ -401,6 +403,7 @@ impl Run {
             held_back_in: None,
             is_acknowledged: false,
             was_sent: false,
+            steps_counted: 0,
             leave: Some(Leave::Alone),
             is_woken_by_answer: false,
             attempts: SmallVec::new(),

@@ -241,9 +241,11 @@ impl Tasks {
 
         let run = task.run.as_mut().map(|run| {
             run.phase = Phase::Waiting { input: 0 };
+            let steps_counted = run.steps_counted.min(count as u8);
+            run.steps_counted -= steps_counted;
             let &mut Run { inherited, urgency, was_sent, sent_at, leave, .. } = &mut **run;
             let (chain_length, new) = (step.chain_length, Run::new(RunKind::First, false));
-            Box::new(Run { inherited, urgency, was_sent, sent_at, leave, chain_length, ..new })
+            Box::new(Run { inherited, urgency, was_sent, sent_at, leave, chain_length, steps_counted, ..new })
         });
         let is_pending = run.is_some();
         let mut first = Task {
