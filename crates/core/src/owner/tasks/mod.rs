@@ -269,18 +269,16 @@ impl Task {
 
     fn take_holds(&self, results: &mut Results, services: &mut Services) {
         for &handle in self.held() {
-            match results.own(handle) {
-                Some(_) => results.hold_for_task(handle.seq),
-                None => services.borrows.hold(handle, &services.cx),
+            if !results.hold_own_for_task(handle) {
+                services.borrows.hold(handle, &services.cx);
             }
         }
     }
 
     fn end_holds(&self, results: &mut Results, services: &mut Services) {
         for &handle in self.held() {
-            match results.own(handle) {
-                Some(_) => results.release_for_task(handle.seq),
-                None => services.borrows.release(handle, &mut services.cx),
+            if !results.release_own_for_task(handle) {
+                services.borrows.release(handle, &mut services.cx);
             }
         }
     }
@@ -430,12 +428,7 @@ impl Tasks {
         let head_start = self.head_start(&call, results);
         let mut handles = call.inputs;
         handles.extend(call.carried);
-        for &handle in &handles {
-            if results.own(handle).is_some() {
-                results.retain(handle.seq);
-            }
-        }
-        results.unshield(&handles);
+        results.add_reader(&handles);
         let (dependents, handles) = (template.returns, handles.into());
         self.all.insert(
             call.seq.first_output(),
