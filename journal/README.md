@@ -173,6 +173,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [where-the-time-goes-with-stretches](where-the-time-goes-with-stretches.md), [a-fleet-replaced](a-fleet-replaced.md) | The main job on 192 real cores after the owner's redesign, and a spot fleet that is replaced under a job. |
 | [the-main-job-on-1000-cores](the-main-job-on-1000-cores.md) | The main job on 1,000 real cores, before the work on speed and after it. |
 | [a-beat-on-each-link](a-beat-on-each-link.md) | Fewer reads and writes between a busy owner and its nodes, and the pace of a driver's loop. |
+| [stretches-stay-whole](stretches-stay-whole.md) | Recalls and reports that do not split a stretch, and leases in place of pings. |
 | [stretches-and-bundles](stretches-and-bundles.md), [owner-on-many-nodes](owner-on-many-nodes.md), [owner-threads](owner-threads.md) | Fewer entries and messages in the owner, its cost on 2,000 nodes, and its threads. |
 | [the-check-in-a-container](the-check-in-a-container.md), [repeating-a-call](repeating-a-call.md), [a-task-that-changes-nothing](a-task-that-changes-nothing.md), [a-new-workers-start](a-new-workers-start.md) | The unchanged case in the caller and the worker, and the first call. |
 | [cost-of-the-check](cost-of-the-check.md) | One native check for each call, the kernel's list of written pages, and the first call beside a large package. |

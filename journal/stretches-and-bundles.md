@@ -72,7 +72,7 @@ in place of its recipe. So a small value that is followed by a stored one is rep
 1. **The caller.** It takes 6.7 µs for an empty task with its read, and 9 to 13 µs for a step. That allows 150,000 and about 100,000 calls a second, whatever the loop does.
 2. **A loop that keeps up merges little.** It sends a step as soon as it has it, if the step's leader is already placed. So on an idle fleet, stretches grow only as the loop falls behind, and the loop always looks busy. Waiting a millisecond for more calls would mend that, and was not tried.
 3. **Each step is still a slot on its node, and its value is written to the store.** That is what lets a crash repeat no earlier step. On 192 cores the runtime's own work on the machines takes 19% of their time.
-4. **Splitting is for good.** A stretch that is recalled, or whose node is suspected, goes on step by step, and so does every rebuild. The loss of a twentieth of the nodes therefore costs the loop about a twentieth of the old work.
+4. **Splitting is for good.** A stretch that is recalled, or whose node is suspected, goes on step by step, and so does every rebuild. The loss of a twentieth of the nodes therefore costs the loop about a twentieth of the old work. (A recalled one [now stays whole](stretches-stay-whole.md).)
 5. **Calls with inputs are not bundled,** so the stress phase is unchanged. Nor are the calls that workers make merged or bundled.
 
 Followers could not be deleted, since they are what a split stretch becomes. The core grew by about 2,070 lines.
