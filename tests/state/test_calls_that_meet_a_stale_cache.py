@@ -178,3 +178,18 @@ def test_a_refusal_that_a_fresh_worker_can_mend_never_doubles_an_effect(
 ):
     (tmp_path / "late.py").write_text("import os\nSHOCK = os.environ.get('SHOCK')\n")
     assert script(REFUSED_AT_AN_IMPORT.format(before=before, after=after)).succeed().strip() == outcome
+
+
+def test_an_earlier_tasks_open_file_is_no_effect_of_a_task_that_is_refused_as_it_starts(script, tmp_path):
+    (tmp_path / "sink.py").write_text("FILES = []")
+    (tmp_path / "market.py").write_text("TABLE = {}")
+    source = f"""
+        import tenure, market, sink
+        tenure.local("sink.FILES")
+        tenure.init(num_cpus=1)
+        tenure.get(tenure.remote(lambda: len(market.TABLE)).remote())
+        tenure.get(tenure.remote(lambda: sink.FILES.append(open({str(tmp_path / "rows")!r}, "a"))).remote())
+        market.TABLE["rate"] = 1
+        print(tenure.get(tenure.remote(lambda: len(sink.FILES)).remote()))
+    """
+    assert script(source).succeed() == "0\n"

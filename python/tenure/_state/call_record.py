@@ -37,7 +37,7 @@ _may_have_files = True
 
 
 def begin_loading() -> None:
-    """For a pool's task, which has started, but runs none of the program's calls until `start`."""
+    """Until `start`, the task only checks, loads and builds. A fresh worker may repeat all of that."""
     global _loading_task
     _loading_task = None if classes.running is None else classes.running.lineage
 
@@ -101,7 +101,7 @@ def note_effect() -> None:
 
 
 def watch_effects() -> None:
-    """Has the next task list the open files again, since a cache that has just been filled may hold one."""
+    """Has `start` list the open files again, since a cache or a per-worker object may have gained one."""
     global _may_have_files
     _may_have_files = True
 
