@@ -191,3 +191,18 @@ def test_a_call_is_repeated_with_any_number_of_64_bits_and_right_with_larger_one
         for number in -(2**63) - 1, 2**64:
             assert tenure.get([step.remote(0, by=number), desk.echo.remote(number)]) == [number] * 2
         """)
+
+
+def test_a_task_that_copies_a_small_input_from_the_store_wakes_no_other_thread(run):
+    run("""
+        import pathlib, time
+        @tenure.remote
+        def count_wakes(data):
+            time.sleep(0.001)
+            threads = pathlib.Path("/proc/self/task").iterdir()
+            flushers = [it for it in threads if (it / "comm").read_text() == "tenure-flush\\n"]
+            return sum(int((it / "status").read_text().split()[-3]) for it in flushers)
+        data = tenure.put(bytes(8000))
+        counts = tenure.get([count_wakes.remote(data) for _ in range(200)])
+        assert counts[-1] - counts[100] < 50, counts
+        """)

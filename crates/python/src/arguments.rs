@@ -133,6 +133,19 @@ pub fn are_inert(args: &[u8], inputs: &[Source]) -> bool {
 pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
+    call: (&[u8], &Renames),
+    inputs: Vec<Source>,
+    deferred_from: Option<u32>,
+    before_inputs: impl FnOnce() -> PyResult<()>,
+) -> PyResult<Decoded<'py>> {
+    let has_pins = inputs.iter().any(Source::is_pinned);
+    let load = || load(py, session, call, inputs, deferred_from, before_inputs);
+    if has_pins { session.channel.with_unhurried_unpins(load) } else { load() }
+}
+
+fn load<'py>(
+    py: Python<'py>,
+    session: &Session,
     (args, renames): (&[u8], &Renames),
     mut inputs: Vec<Source>,
     deferred_from: Option<u32>,

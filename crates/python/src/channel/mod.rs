@@ -35,6 +35,9 @@ pub const SIGNAL_CHECK: Duration = Duration::from_millis(100);
 /// A node takes a request in one step, and answers nobody meanwhile. So longer lists of holds or pins go in parts.
 pub const LONGEST_LIST: usize = 4096;
 
+/// To copy this much takes about as long as to wake a thread.
+const UNHURRIED_BYTES: u64 = 512 << 10;
+
 pub struct Channel {
     transport: Transport,
     mailbox: Arc<Mailbox>,
@@ -151,6 +154,19 @@ impl Channel {
         if let Transport::Socket(socket) = &self.transport {
             socket.cork();
         }
+    }
+
+    /// For loading a call's arguments. A value that is copied out of the store ends its pin at once, and to wake a thread
+    /// for that takes longer than a small call does. So a few such pins end with the next request that is sent.
+    pub fn with_unhurried_unpins<T>(&self, load: impl FnOnce() -> T) -> T {
+        let allow = |bytes| match &self.transport {
+            Transport::Socket(socket) if self.is_open() => socket.allow_unhurried_unpins(bytes),
+            _ => {}
+        };
+        allow(UNHURRIED_BYTES);
+        let loaded = load();
+        allow(0);
+        loaded
     }
 
     /// Sends a request now. It may block, so call it without the GIL.

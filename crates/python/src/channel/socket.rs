@@ -1,7 +1,8 @@
 //! A worker's socket to its node. Requests are queued, and written in batches in the order of the queue.
 //!
 //! **Whenever the queue is not empty, some thread is going to flush it**: the one that corked it, or else
-//! a thread that exists for the purpose. A worker whose socket breaks has lost its node, and exits.
+//! a thread that exists for the purpose. Only the unpins of a call's small inputs wait for whatever is sent next, which
+//! is the call's end at the latest. A worker whose socket breaks has lost its node, and exits.
 
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -42,6 +43,16 @@ pub struct Socket {
 struct Queue {
     requests: Vec<Request>,
     will_be_flushed: bool,
+    /// So many more bytes may be unpinned without waking the thread that flushes.
+    unhurried_bytes: u64,
+}
+
+impl Queue {
+    fn take_allowance(&mut self, request: &Request) -> bool {
+        let Request::Unpin(extents) = request else { return false };
+        let left = self.unhurried_bytes.checked_sub(extents.iter().map(|it| it.len.max(1)).sum());
+        left.map(|it| self.unhurried_bytes = it).is_some()
+    }
 }
 
 struct Writer {
@@ -73,6 +84,7 @@ impl Socket {
 
     pub fn post(self: &Arc<Self>, request: Request) -> Backlog {
         let mut queue = self.queue.lock();
+        let is_unhurried = queue.take_allowance(&request);
         match (queue.requests.last_mut(), request) {
             (Some(Request::Release(results)), Request::Release(more)) if results.len() < LONGEST_LIST => {
                 results.extend(more)
@@ -82,10 +94,14 @@ impl Socket {
             }
             (_, request) => queue.requests.push(request),
         }
-        if !mem::replace(&mut queue.will_be_flushed, true) {
+        if !is_unhurried && !mem::replace(&mut queue.will_be_flushed, true) {
             self.flusher.get_or_init(|| self.start_flusher()).unpark();
         }
         if queue.requests.len() < LONG_QUEUE { Backlog::Short } else { Backlog::Long }
+    }
+
+    pub fn allow_unhurried_unpins(&self, bytes: u64) {
+        self.queue.lock().unhurried_bytes = bytes;
     }
 
     pub fn cork(&self) {

@@ -56,6 +56,10 @@ impl Source {
         Self(self.0, renames.clone())
     }
 
+    pub fn is_pinned(&self) -> bool {
+        matches!(self.0, Bytes::Pinned { .. })
+    }
+
     pub fn renames(&self) -> &Renames {
         &self.1
     }
