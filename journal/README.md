@@ -176,6 +176,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [stretches-stay-whole](stretches-stay-whole.md) | Recalls and reports that do not split a stretch, and leases in place of pings. |
 | [stretches-and-bundles](stretches-and-bundles.md), [owner-on-many-nodes](owner-on-many-nodes.md), [owner-threads](owner-threads.md) | Fewer entries and messages in the owner, its cost on 2,000 nodes, and its threads. |
 | [the-check-in-a-container](the-check-in-a-container.md), [repeating-a-call](repeating-a-call.md), [a-task-that-changes-nothing](a-task-that-changes-nothing.md), [a-new-workers-start](a-new-workers-start.md) | The unchanged case in the caller and the worker, and the first call. |
+| [a-shorter-call](a-shorter-call.md) | The caller's check without locks and in blocks, and the interfaces that had become slower. |
 | [cost-of-the-check](cost-of-the-check.md) | One native check for each call, the kernel's list of written pages, and the first call beside a large package. |
 | [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |

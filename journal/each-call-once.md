@@ -55,4 +55,4 @@ The first version was far worse in two rows, with one run each.
 - The forest took 4,027 µs, since each tree was pickled for each check. A probe now reads a tree's own memory. It is not watched by pages, since `__setstate__` may free that memory, and the probe must look at the tree's fields first. Any other library's object that only a reducer can read still costs its pickle for each item.
 - The cache took 2,006 µs, since the ledger takes time for all its results whenever it gets one more. It now gets at most half of the time, and cheaper results are dropped. The time for each item still grows with the batch: 431, 535 and 932 µs for 2,000, 8,000 and 32,000 items, with one run each.
 
-So items of a few microseconds beside a forest are still over ten times slower than they were. An item that uses the forest takes milliseconds itself.
+So items of a few microseconds beside a forest are still over ten times slower than they were. An item that uses the forest takes milliseconds itself. [Later work](a-shorter-call.md#the-other-interfaces) mended that row.
