@@ -33,6 +33,9 @@ Each cell has the table uses for a step, the batches for a step, and the phase's
 
 By the last two rows, the fewer reports and pings take 26% off the batches of the short job, 35% off the long one's and 6% with 2 ms steps. The look-ups save 7 table uses.
 
+With the beat, the short job's chains take 41 table uses and 0.21 batches a step, and all its phases 0.27 batches a call, where the beat alone gave 0.32. Leases, pings and loads have 1,860 batches a second to themselves, where they had 4,480.
+On 20 real nodes with 30 ms steps, every value was right and every step was counted exactly once, with no fault, with two nodes killed, and with one frozen. The driver's CPU time on real nodes was not measured for these changes by themselves.
+
 ## Whole recalls
 
 A queued attempt and its followers have never begun, so the runner hands them back with one `StepsHandedBack` for each stretch. The owner vets the range as it does that of `StepsEnded`.
