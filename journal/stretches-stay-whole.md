@@ -11,7 +11,7 @@ A [stretch](stretches-and-bundles.md) saves its owner work only while it is one 
 ## How it was measured
 
 The figures are those of the chains' phase in `crates/sim/tests/fleet/one_job.rs`, before links had [a beat](../docs/design/messages.md). A *batch* is one read or write by the owner.
-The model is deterministic, so each case ran once. The machine's load was between 40 and 150, so its CPU times varied twofold, and only counts are given.
+The model is deterministic, so each case ran once. The machine's load was between 40 and 150, so trust the counts over the CPU times.
 
 | Case | Settings, besides `CENSUS=1 REPLAYS=1 RECIPE_MIB=128` |
 |---|---|
@@ -32,6 +32,13 @@ Each cell has the table uses for a step, the batches for a step, and the phase's
 | The same, with fewer reports and pings | 43, 0.36, 8.22 | 40, 0.24, 51.61 | 37, 0.16, 3.83 | 50, 0.70, 31.5 | |
 
 By the last two rows, the fewer reports and pings take 26% off the batches of the short job, 35% off the long one's and 6% with 2 ms steps. The look-ups save 7 table uses.
+
+The core's µs for a step were then timed in replays on 250 nodes, three times each in turn. Each figure is the best of seven replays.
+
+| | Before | Whole recalls, fewer reports and pings | And the look-ups |
+|---|---|---|---|
+| 82,000 calls of 20 ms | 5.50, 5.53, 5.99 | 2.64, 2.75, 2.80 | 2.52, 2.60, 2.60 |
+| 170,000 calls of 2 ms | 1.88, 1.90, 1.98 | 1.82, 1.86, 1.94 | 1.74, 1.77, 1.89 |
 
 With the beat, the short job's chains take 41 table uses and 0.21 batches a step, and all its phases 0.27 batches a call, where the beat alone gave 0.32. Leases, pings and loads have 1,860 batches a second to themselves, where they had 4,480.
 On 20 real nodes with 30 ms steps, every value was right and every step was counted exactly once, with no fault, with two nodes killed, and with one frozen. The driver's CPU time on real nodes was not measured for these changes by themselves.
