@@ -101,7 +101,9 @@ impl Beats {
     pub fn on_drivers_request(&mut self, request: &Request, now: Time) {
         match request {
             Request::Submit(..) => self.submissions = Some((self.submissions.map_or(now, |it| it.0), now)),
-            Request::Get { .. } | Request::Wait { .. } | Request::Block(_) => self.submissions = None,
+            Request::Get { .. } | Request::Wait { .. } | Request::Watch { .. } | Request::Block(_) => {
+                self.submissions = None
+            }
             _ => {}
         }
     }

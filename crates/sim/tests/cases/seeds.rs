@@ -66,7 +66,7 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_a_beat_on_the_links() {
-    let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_beats(seed))).collect();
+    let reports: Vec<_> = (0..200).chain([721]).map(|seed| passes(&Plan::with_beats(seed))).collect();
     assert!(reports.iter().filter(|report| report.coverage.total("message: a beat") > 0).count() >= 100);
 }
 
