@@ -32,6 +32,24 @@ An owner that always keeps attempts for a beat leaves a node idle whenever the s
 **Packing.** With 2 ms steps the caller is the bound, so most nodes are idle, and each chain went to another of them. Waiting alone cannot join those writes. It also made nodes seem overloaded, so 5,155 recalls followed.
 So while the driver submits, a node is given up to two beats of work in a row, and nothing is recalled until it has been queued for twice that.
 
+**Tasks that wait for one node (not kept).** While a CPU is free elsewhere, a node is sent such tasks only one at a time, so that others can be stolen. An owner that is behind always has free CPUs.
+[A patch](patches/a-beats-worth-for-one-node.patch) sends a node what it can finish within a beat, and recalls nothing sooner than that. Where all calls come at once to a slow owner
+(`DEPTH=2 CALLS=250000 STEP_MS=2 MESSAGE_US=15 CALLS_PER_MS=20000 TURN_US=5000`), the stress phase took 3.96 s before the beat, **4.50 s with it**, and 3.58 s with the patch.
+But once stretches stayed whole, the patch took the job with 20 ms steps from 8.76 s to 9.72. I did not try its two halves apart, and the first may be worth keeping.
+Its first version ignored others' tasks on the node, and seed 721 of `--beats` had a task sent, recalled and sent there again for 38 s. Seed 78 showed [an open bug](bugs/beat-2-a-capped-account-hides-an-idle-node.md).
+
+## The pace of the driver's loop
+
+A caller that submits every 5 µs woke the loop for one call in five, and each turn polls the whole core. The trial slept for a millisecond, which also delays a `get` and the links on the loop's thread.
+Now the loop sets its alarm for the next millisecond, and the caller wakes it sooner only with a full bite, or with a request that it waits for.
+
+| 50,000 calls, two nodes, three runs in turn on a crowded machine | Before | After |
+|---|---|---|
+| Steps of chains: the loop's µs for a call | 4.5, 4.6, 5.7 | 2.3, 3.4, 3.1 |
+| Its wakings for a call | 0.19, 0.19, 0.01 | 0.012, 0.012, 0.016 |
+| The caller's µs | 5.9, 6.0, 5.9 | 5.4, 5.4, 5.3 |
+| Empty tasks: the loop's µs for a call | 6.1, 4.3, 7.1 | 3.8, 4.0, 3.8 |
+
 ## What was not replaced
 
 `send_unhurried`, `GATHER_FOR` and `FREE_WITHIN` remain, as the least waits of news when there is no beat. A beat that is zero on a quiet node cannot stand for them: a small cluster would send each `Free` alone.
@@ -42,3 +60,15 @@ They are now arguments of the one rule in `outbox.rs`.
 - Seeds 63 and 249 were a bug that was there before: [an isolated attempt was recalled](bugs/beat-1-an-isolated-attempt-is-recalled.md).
 - The model's panic with slow links, "nothing here should lead to Kill", was no bug of the product. An attempt was so late that it got a backup, and the loser of that race was killed
   (`Stop::EvenIfRunning` and `GiveUp`, 31 s into the job). The model had assumed that only a fault kills a worker.
+
+## How it was tested
+
+`tenure-sim run --beats` lowers the limits, so that plans of every kind set a beat. Of seeds 0 to 249 and 259 to 1,008, which ran with that patch, only 482 failed: a task that was handed over waits 26 s for a lease.
+That seed is reported to fail with `--mixed` and no beat too. Seed 258 passes, but the oracle takes two minutes over it.
+`acceptance/chaos.py` kept every promise both with the real limits, which its four nodes do not reach, and with a build in which four batches begin a beat of 100 ms.
+
+## What stands in the way
+
+- Together with whole stretches, 20 ms steps take 91,742 batches, or 0.27 for a call, where the goal is 0.25. The chains have 19,000 renewals of leases, each with an answer, and the stress phase has 20,500 batches for 12,300 calls.
+- One batch costs the links' threads what it did. About two fifths of that is sleeping and waking, so a batch costs more as batches become rarer: 21 µs at 44,000 a second, and 85 at 4,500.
+- No real fleet has run under a beat yet, so the gain in time is an estimate from counts.
