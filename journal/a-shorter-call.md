@@ -59,6 +59,23 @@ Up to 512 KiB of a call's unpins wait for its next request. To keep the pins the
 | An item of `Executor.map` beside 100,000 objects | [A check follows each item](each-call-once.md), and takes 13 µs, since the kernel walks the objects' pages. A new worker reads all the objects for its first 30 or so checks, at up to 2 ms each, and a short round that meets one gave the figures of 1 ms. | The fix needs it. |
 | A call with a per-worker object | Such a call cannot take [the worker's fast path](a-task-that-changes-nothing.md). It makes about 220 Python calls, and its profile is flat. | It took 122 to 134 µs of the worker, and 130 to 144 in 0.3.0. A fast path for it was not built. |
 
+### Against 0.3.0 on a quiet machine
+
+389399bc and 1acf5991 ran in turn, three times each, with four groups of `breadth.py` on 8 cores. That commit also has the other work on speed. Times are µs.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| A lone call on a cluster, the median | 156, 171, 152 | 203, 149, 147 |
+| Its slowest 1% | 411, 458, 415 | 385, 416, 358 |
+| A task that submits itself again | 163, 156, 156 | 143, 130, 132 |
+| A queue's `put` and `get` | 492, 536, 471 | 618, 552, 615 |
+| Finding an actor by its name, and calling it | 164, 197, 135 | 170, 200, 234 |
+| `ActorPool.map` of 100 items | 6,000, 5,090, 4,780 | 12,300, 3,730, 6,910 |
+
+The lone call's earlier gap did not repeat, though one run was worse. It makes the same system calls in both versions.
+Of the 33 cases, only the queue took longer in its best run than 0.3.0 did in its worst. Its reader now confirms each item, which is a third call, so that an interrupted reader loses none.
+The other groups ran once each on a busy machine, where none was over 1.4 times slower but `as_completed`, at 2.2 µs against 1.2. That was not repeated or traced.
+
 ## Not built
 
 | Option | Why not |
