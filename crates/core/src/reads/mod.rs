@@ -299,7 +299,8 @@ impl Reads {
 
     pub fn on_acquired(&mut self, item: Item, extent: Result<Extent, Unavailable>, services: &mut Services) {
         let Some(read) = self.open.get_mut(&item.read).filter(|it| it.serial == item.serial) else {
-            return services.store.unpin_if_acquired(extent);
+            // A read that is repeated with a short timeout must find it next time.
+            return extent.into_iter().for_each(|it| services.store.leave_for_later(it, &mut services.cx));
         };
         read.fetching -= 1;
         if extent.is_ok() {
@@ -602,7 +603,7 @@ impl Read {
 
     /// What is at hand needs no turn.
     fn queue(&mut self, item: Item, location: Location, services: &mut Services) -> Result<(), Arc<Failure>> {
-        if let Some(extent) = services.store.acquire_at_hand(location.copy, self.taker(item), &services.cx) {
+        if let Some(extent) = services.store.acquire_at_hand(location.copy, self.taker(item), &mut services.cx) {
             return self.on_fetched(item, Ok(extent), services);
         }
         self.unfetched.push_back((item.index, location));
@@ -678,7 +679,7 @@ impl Read {
                 Ok(Some(View::of(CopyId { result: *result, checksum }, extent).renamed(renames)))
             }
             Ok(extent) => {
-                services.store.unpin(extent);
+                services.store.leave_for_later(extent, &mut services.cx);
                 Ok(None)
             }
             Err(Unavailable::NoRoom(full)) => {

@@ -16,6 +16,7 @@ use super::extents::Extents;
 use super::health::{Health, Remedy};
 use super::restored::Restored;
 use super::room::Applicant;
+use super::unlisted::Unlisted;
 use crate::context::Context;
 use crate::timing::{DISK_REST, WRITE_FAULT_LASTS_AFTER};
 use crate::{CopyId, DiskError, DiskOp, Effect, Extent, JobId, Message, Round, Time};
@@ -39,6 +40,7 @@ pub(super) struct ObjectTable {
     pub copies: Copies,
     pub extents: Extents,
     pub restored: Restored,
+    pub unlisted: Unlisted,
     /// One for each `DiskDone` to come. Each has a pin on the extents that it names.
     jobs: VecDeque<Job>,
     /// This many of the first jobs were running when the disk hung, so nobody waits for them any more.
@@ -126,6 +128,7 @@ impl ObjectTable {
             copies: Copies::default(),
             extents: Extents::new(),
             restored: Restored::default(),
+            unlisted: Unlisted::default(),
             jobs: VecDeque::new(),
             abandoned_jobs: 0,
             is_disk_hung: false,

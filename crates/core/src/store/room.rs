@@ -294,10 +294,13 @@ impl Room {
         if self.crowding.has_hope() || !self.lingering.is_empty() { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
-    /// Drops discarded, restored, archived and cached copies until `size` fits, and returns whether it does.
+    /// Drops discarded, unlisted, restored, archived and cached copies until `size` fits, and returns whether it does.
     fn evict_for(&self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
         while !self.is_free(size, objects, cx.now) {
-            if objects.free_discarded() || objects.restored.evict_one(&mut objects.extents, cx.now) {
+            if objects.free_discarded()
+                || objects.settle_oldest_unlisted(cx)
+                || objects.restored.evict_one(&mut objects.extents, cx.now)
+            {
                 continue;
             }
             // While there is room on the disk, the largest job can go there rather than take a small job's cache.
