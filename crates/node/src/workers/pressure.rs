@@ -20,6 +20,8 @@ pub struct PressureWatch {
     memory: Memory,
     started: Instant,
     review_cache_from: Instant,
+    /// Under the tightest limit, as of the last review.
+    pub available_bytes: u64,
     /// On another thread if one can be started, so that it delays no heartbeat.
     measuring: Option<oneshot::Receiver<FxHashMap<u32, Usage>>>,
     /// By pid, what the latest alarm was based on.
@@ -35,6 +37,7 @@ impl PressureWatch {
             memory,
             started: Instant::now(),
             review_cache_from: Instant::now(),
+            available_bytes: 0,
             measuring: None,
             usage: FxHashMap::default(),
             dying: Vec::new(),
@@ -54,7 +57,9 @@ impl PressureWatch {
         if now < self.review_cache_from {
             return None;
         }
-        let (event, gap) = Pressure::review_cache(&self.memory.readings());
+        let readings = self.memory.readings();
+        self.available_bytes = readings.iter().map(|it| it.available_bytes).min().unwrap_or(0);
+        let (event, gap) = Pressure::review_cache(&readings);
         self.review_cache_from = now + gap;
         event
     }

@@ -21,8 +21,13 @@ use super::results::entry::Entry;
 use super::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Keeping;
-use crate::{CopyId, ResultKind, Seq, TaskSeq, Time};
+use crate::{CopyId, ProcessId, ResultKind, Seq, TaskSeq, Time};
 use spilled_lineage::Packed;
+
+/// A driver's budget grows to one part in so many of the memory that is still available. That shrinks as recipes take it, so any
+/// number of drivers on one machine leave some. The upper limit is about 20 million steps of chains.
+const AVAILABLE_PER_BUDGET: u64 = 16;
+const LARGEST_BUDGET_BYTES: u64 = 2 << 30;
 
 /// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
 const SCAN_PER_TICK: usize = 16 << 10;
@@ -83,7 +88,7 @@ pub(super) fn weigh(state: &OwnerState, seq: TaskSeq, result: Seq) -> Weight {
 /// Cuts a new result that has a long history. A running total is never held long enough for the scan to
 /// find it, and this also bounds how much one rebuild can replay.
 pub(super) fn on_ready(state: &mut OwnerState, seq: Seq, services: &mut Services) {
-    let long = state.lineage.budget_bytes / if excess(state) > 0 { 1024 } else { 4 };
+    let long = state.lineage.budget_bytes / if excess(state, services) > 0 { 1024 } else { 4 };
     let retains_too_much = retains_too_much(state, services);
     let entry = state.results.entry(seq);
     let lineage_bytes = u64::from(entry.lineage_bytes);
@@ -97,7 +102,7 @@ pub(super) fn on_ready(state: &mut OwnerState, seq: Seq, services: &mut Services
 
 /// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(state: &mut OwnerState, services: &mut Services) {
-    let (excess, retains_too_much) = (excess(state), retains_too_much(state, services));
+    let (excess, retains_too_much) = (excess(state, services), retains_too_much(state, services));
     // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
     let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;
@@ -207,10 +212,13 @@ pub(super) fn expire(state: &mut OwnerState, now: Time) {
 }
 
 /// By how many quarters of the budget the recipes of unheld results exceed it, rounded up.
-fn excess(state: &OwnerState) -> u64 {
+fn excess(state: &OwnerState, services: &Services) -> u64 {
+    let is_driver = state.results.owner.process == ProcessId::DRIVER;
+    let spare_bytes = if is_driver { services.available_memory_bytes / AVAILABLE_PER_BUDGET } else { 0 };
+    let budget_bytes = state.lineage.budget_bytes.max(spare_bytes.min(LARGEST_BUDGET_BYTES));
     let recipes = state.results.unheld().saturating_sub(state.spilled_lineage.len());
     let history_bytes = recipes as u64 * state.tasks.mean_bytes() + state.tasks.step_bytes();
-    (4 * history_bytes.saturating_sub(state.lineage.budget_bytes)).div_ceil(state.lineage.budget_bytes)
+    (4 * history_bytes.saturating_sub(budget_bytes)).div_ceil(budget_bytes)
 }
 
 /// Returns false if no more can be cut for now.
