@@ -4,13 +4,12 @@
 //! A task therefore goes to its own state rather than to a larger model that all tasks share.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::{NodeId, NodeList, ResultId};
+use crate::{Map, NodeId, NodeList, ResultId};
 
 /// Smaller inputs are as cheap to fetch as to go to.
 pub(crate) const WORTH_GOING_TO_BYTES: u64 = 32 << 10;
@@ -42,9 +41,28 @@ pub(crate) type Located<'a> = (Part, &'a [NodeId]);
 /// The copies that nodes will have, because tasks that were sent or are waiting there have them in their footprints.
 #[derive(Clone, Debug, Default)]
 pub(super) struct ExpectedCopies {
-    tasks: BTreeMap<(ResultId, NodeId), u32>,
+    /// For each value, its nodes in order, and how many tasks each has. No list is empty.
+    tasks: Map<ResultId, SmallVec<[(NodeId, u32); 1]>>,
     /// Varies which of a popular value's holders are compared.
     rotation: usize,
+}
+
+/// A part, with the nodes that have a copy and those that will have one.
+#[derive(Clone, Copy)]
+pub(super) struct Holders<'a> {
+    pub part: Part,
+    copies: &'a [NodeId],
+    expected: &'a [(NodeId, u32)],
+}
+
+impl Holders<'_> {
+    pub fn include(&self, node: NodeId) -> bool {
+        NodeList::is_among(self.copies, node) || place_of(node, self.expected).is_ok()
+    }
+}
+
+fn place_of(node: NodeId, expected: &[(NodeId, u32)]) -> Result<usize, usize> {
+    expected.binary_search_by_key(&node, |&(it, _)| it)
 }
 
 impl Part {
@@ -77,44 +95,57 @@ impl Footprint {
 
 impl ExpectedCopies {
     pub fn add(&mut self, footprint: &Footprint, node: NodeId) {
-        footprint.shared().for_each(|result| *self.tasks.entry((result, node)).or_default() += 1);
+        for result in footprint.shared() {
+            let nodes = self.tasks.entry(result).or_default();
+            match place_of(node, nodes) {
+                Ok(place) => nodes[place].1 += 1,
+                Err(place) => nodes.insert(place, (node, 1)),
+            }
+        }
     }
 
     pub fn remove(&mut self, footprint: &Footprint, node: NodeId) {
         for result in footprint.shared() {
-            let tasks = self.tasks.get_mut(&(result, node)).expect("it was added");
-            *tasks -= 1;
-            if *tasks == 0 {
-                self.tasks.remove(&(result, node));
+            let nodes = self.tasks.get_mut(&result).expect("it was added");
+            let place = place_of(node, nodes).expect("it was added");
+            nodes[place].1 -= 1;
+            if nodes[place].1 == 0 {
+                nodes.remove(place);
+            }
+            if nodes.is_empty() {
+                self.tasks.remove(&result);
             }
         }
     }
 
     pub fn contains(&self, result: ResultId, node: NodeId) -> bool {
-        self.tasks.contains_key(&(result, node))
+        self.tasks.get(&result).is_some_and(|nodes| place_of(node, nodes).is_ok())
     }
 
-    /// Whether the node has the value, or will have.
-    pub fn is_on(&self, (part, copies): &Located, node: NodeId) -> bool {
-        NodeList::is_among(copies, node) || self.contains(part.result, node)
-    }
-
-    /// A few nodes that have or will have some of these values, which are sorted with the heaviest first.
-    pub fn candidates(&mut self, parts: &[Located]) -> SmallVec<[NodeId; CANDIDATES]> {
-        self.rotation = self.rotation.wrapping_add(CANDIDATES);
-        let mut nodes = SmallVec::new();
-        for &(Part { result, .. }, copies) in parts.iter().take(CANDIDATES) {
+    /// The holders of each part, and a few nodes among them. The parts are sorted with the heaviest first.
+    pub fn holders<'a>(
+        &'a self,
+        parts: &[Located<'a>],
+    ) -> (SmallVec<[Holders<'a>; 2]>, impl Iterator<Item = NodeId> + use<'a>) {
+        let expected = |part: Part| self.tasks.get(&part.result).map_or(&[][..], |nodes| nodes);
+        let holders: SmallVec<[_; 2]> =
+            parts.iter().map(|&(part, copies)| Holders { part, copies, expected: expected(part) }).collect();
+        let first: SmallVec<[_; 2]> = holders.iter().take(CANDIDATES).copied().collect();
+        let nodes = first.into_iter().flat_map(|Holders { copies, expected, .. }| {
             let (last, first) = copies.split_at(self.rotation % copies.len().max(1));
-            let expected = self.tasks.range((result, NodeId(0))..).take_while(|((it, _), _)| *it == result);
-            for node in first.iter().chain(last).copied().chain(expected.map(|(&(_, node), _)| node)) {
-                if nodes.len() == CANDIDATES {
-                    return nodes;
-                } else if !nodes.contains(&node) {
-                    nodes.push(node);
-                }
-            }
-        }
-        nodes
+            first.iter().chain(last).copied().chain(expected.iter().map(|&(node, _)| node))
+        });
+        let mut seen = SmallVec::<[NodeId; CANDIDATES]>::new();
+        let is_new = move |node: &NodeId| !seen.contains(node) && {
+            seen.push(*node);
+            true
+        };
+        (holders, nodes.filter(is_new).take(CANDIDATES))
+    }
+
+    /// Has the next task compare other holders of a popular value.
+    pub fn rotate(&mut self) {
+        self.rotation = self.rotation.wrapping_add(CANDIDATES);
     }
 
     pub fn len(&self) -> usize {

@@ -5,8 +5,10 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::fleet::Fleet;
-use super::footprint::{Footprint, Located, bytes_moved_in, time_to_move};
+use super::footprint::{Footprint, Holders, Located, bytes_moved_in, time_to_move};
 use super::node_queues::{NodeQueue, NodeQueues};
 use super::ready::QueueId;
 use super::runner_state::{Request, RunnerState};
@@ -79,20 +81,20 @@ impl Locality {
         fleet: &Fleet,
         now: Time,
     ) -> Advice {
-        let candidates = self.queues.expected.candidates(parts);
-        let expected = &self.queues.expected;
-        let missing_on = |node| parts.iter().filter(move |part| !expected.is_on(part, node));
+        self.queues.expected.rotate();
+        let (parts, candidates) = self.queues.expected.holders(parts);
+        let missing_on = |node| parts.iter().enumerate().filter(move |(_, it)| !it.include(node));
         // The heaviest counts twice. Otherwise tasks with two equal inputs would go to either, and spread both everywhere.
-        let cost_on = |node| {
-            let heaviest = parts.first().filter(|part| !expected.is_on(part, node));
-            missing_on(node).chain(heaviest).map(|(part, _)| part.weight()).sum::<u64>()
-        };
-        let cost_on_best = cost_on(best);
-        let options = candidates.into_iter().filter_map(|node| {
-            let cost = Some(cost_on(node)).filter(|&cost| cost < cost_on_best)?;
+        let cost_of = |(index, it): (usize, &Holders)| it.part.weight() << u32::from(index == 0);
+        let missing_on_best: SmallVec<[_; 2]> = missing_on(best).collect();
+        let cost_on_best: u64 = missing_on_best.iter().copied().map(cost_of).sum();
+        let weigh = |node, most: u64| {
+            // Most nodes are ruled out by the heaviest part, which spares a search among a popular value's holders.
+            let add = |sum: u64, part| Some(sum + cost_of(part)).filter(|&sum| sum <= most);
+            let cost = missing_on(node).try_fold(0, add)?;
             let runner = fleet.runner(node)?;
-            let saved = missing_on(best).filter(|part| expected.is_on(part, node));
-            let saved_bytes = saved.map(|(part, _)| part.bytes).sum::<u64>();
+            let saved = missing_on_best.iter().filter(|(_, it)| it.include(node));
+            let saved_bytes = saved.map(|(_, it)| it.part.bytes).sum::<u64>();
             let is_worth_a_wait = saved_bytes.saturating_mul(cost_of_a_byte(node, best, fleet))
                 >= least_worth_a_wait(runner, kind)
                 && cost <= cost_on_best - cost_on_best / 4;
@@ -109,8 +111,13 @@ impl Locality {
                 return None;
             };
             Some(((cost, queued, runner.fill()), advice))
+        };
+        let Some(most) = cost_on_best.checked_sub(1) else { return Advice::RunOn(best) };
+        let choice = candidates.fold(None, |choice: Option<((u64, _, _), _)>, node| {
+            let option = weigh(node, choice.as_ref().map_or(most, |((cost, ..), _)| *cost));
+            choice.into_iter().chain(option).min_by_key(|(key, _)| *key)
         });
-        options.min_by_key(|(key, _)| *key).map_or(Advice::RunOn(best), |(_, advice)| advice)
+        choice.map_or(Advice::RunOn(best), |(_, advice)| advice)
     }
 
     pub fn stir(&mut self, node: NodeId) {
