@@ -2,7 +2,7 @@
 //!
 //! A copy is forgotten only by freeing it or on its store's word, so none can leak.
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Results;
 use super::entry::{Stored, Value};
@@ -91,6 +91,26 @@ impl Results {
             Value::Failed(failure) => Answer::Failed(failure.clone()),
             Value::Stored(_) => Answer::Stored(self.location(seq, cx)?),
         })
+    }
+
+    /// For a task that goes to a node which has a copy of its input. One other source is named, since a store may drop that copy
+    /// meanwhile. Nothing watches that source, for if the task fails for it, the next attempt is told of others.
+    pub fn location_on(&mut self, seq: Seq, reader: NodeId, cx: &Context) -> Option<Location> {
+        self.rotation = self.rotation.wrapping_add(1);
+        let is_lost = self.find_lost(seq);
+        let entry = self.entries.get_mut(seq).filter(|entry| entry.is_finished() && !is_lost)?;
+        let stored = entry.stored().filter(|it| it.copies.contains(&reader))?;
+        let other = stored.copies[self.rotation % stored.copies.len()];
+        let other = if other == reader || other == cx.me.node { stored.copies[0] } else { other };
+        let mut sources: SmallVec<_> = smallvec![reader, other];
+        sources.dedup();
+        if !sources.iter().all(|&source| stored.is_readable_on(source, cx)) {
+            return None;
+        }
+        let copy = CopyId { result: self.owner.result(seq), checksum: stored.checksum };
+        let location = Location::new(copy, stored.size, self.job, sources);
+        entry.is_seen = true;
+        Some(Location { renames: entry.renames(), ..location })
     }
 
     pub fn location(&mut self, seq: Seq, cx: &mut Context) -> Option<Location> {
