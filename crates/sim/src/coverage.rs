@@ -47,6 +47,8 @@ impl Coverage {
             {
                 "message: of a stand-in"
             }
+            Message::Copied(_) => "message: copied",
+            Message::Load(load) if load.fetching > 0 => "message: a fetch has lasted",
             Message::ProbeAck(_) => "message: indirect probe answered",
             Message::TakeCopy(CopyPurpose::Replica, _) => "message: replicate",
             Message::TakeCopy(CopyPurpose::Second, _) => "message: take a second copy",

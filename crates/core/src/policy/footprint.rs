@@ -136,9 +136,11 @@ impl ExpectedCopies {
             first.iter().chain(last).copied().chain(expected.iter().map(|&(node, _)| node))
         });
         let mut seen = SmallVec::<[NodeId; CANDIDATES]>::new();
-        let is_new = move |node: &NodeId| !seen.contains(node) && {
-            seen.push(*node);
-            true
+        let is_new = move |node: &NodeId| {
+            !seen.contains(node) && {
+                seen.push(*node);
+                true
+            }
         };
         (holders, nodes.filter(is_new).take(CANDIDATES))
     }

@@ -603,7 +603,9 @@ impl Read {
 
     /// What is at hand needs no turn.
     fn queue(&mut self, item: Item, location: Location, services: &mut Services) -> Result<(), Arc<Failure>> {
-        if let Some(extent) = services.store.acquire_at_hand(location.copy, self.taker(item), &mut services.cx) {
+        if let Some(extent) =
+            services.store.acquire_at_hand(location.copy, self.taker(item), &mut services.cx)
+        {
             return self.on_fetched(item, Ok(extent), services);
         }
         self.unfetched.push_back((item.index, location));

@@ -95,6 +95,8 @@ pub struct Pace {
     pub beat_rule: BeatRule,
     /// Submitters thin out pings and reports, as they do in a large fleet.
     pub are_runners_many: bool,
+    /// What each machine has to spare, which raises a driver's budget for recipes.
+    pub available_memory_bytes: u64,
 }
 
 impl Default for Pace {
@@ -108,6 +110,7 @@ impl Default for Pace {
             transfer_per_mib: Duration::from_millis(1),
             steps_per_poll: tenure_core::work::STEPS_PER_POLL,
             beat_rule: BeatRule::default(),
+            available_memory_bytes: 0,
             failed_spawns: 0.0,
             are_runners_many: false,
             broken_transfers: 0.0,

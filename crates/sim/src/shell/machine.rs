@@ -97,6 +97,7 @@ impl Machine {
         if env.pace.are_runners_many {
             core.take_runners_for_many();
         }
+        core.set_available_memory(env.pace.available_memory_bytes);
         Self {
             id,
             slot,

@@ -48,4 +48,5 @@ mod stalls;
 mod time_limits;
 mod trees;
 mod twins;
+mod unlisted;
 mod verdicts;

@@ -34,6 +34,18 @@ fn a_packed_history_is_read_back_for_a_rebuild() {
 }
 
 #[test]
+fn a_driver_with_memory_to_spare_packs_nothing() {
+    for (available_memory_bytes, packs) in [(16 << 10, 1..=u64::MAX), (16 << 20, 0..=0)] {
+        let mut script = lose_and_read(&[links(1, &leaf(1))]);
+        script.0.pace.available_memory_bytes = available_memory_bytes;
+        script.check(|report| {
+            saw(report, "pack: read", packs.clone());
+            saw(report, "task: rebuilt", LINKS as u64 + 1..=LINKS as u64 + 1);
+        });
+    }
+}
+
+#[test]
 fn a_pack_may_lead_to_an_older_one() {
     lose_and_read(&[links(1, &leaf(1)), links(1 + LINKS, &leaf(1))]).check(|report| {
         saw(report, "pack: read", 2..);
