@@ -29,6 +29,9 @@ use spilled_lineage::Packed;
 const AVAILABLE_PER_BUDGET: u64 = 16;
 const LARGEST_BUDGET_BYTES: u64 = 2 << 30;
 
+/// It grows only with the number of calls, since that is what makes cuts costly. A few large recipes go to the disk cheaply.
+const BUDGET_PER_CALL_BYTES: u64 = 512;
+
 /// How many results are looked at, or recipes packed, in one tick while the budget is exceeded.
 const SCAN_PER_TICK: usize = 16 << 10;
 
@@ -215,7 +218,8 @@ pub(super) fn expire(state: &mut OwnerState, now: Time) {
 fn excess(state: &OwnerState, services: &Services) -> u64 {
     let is_driver = state.results.owner.process == ProcessId::DRIVER;
     let spare_bytes = if is_driver { services.available_memory_bytes / AVAILABLE_PER_BUDGET } else { 0 };
-    let budget_bytes = state.lineage.budget_bytes.max(spare_bytes.min(LARGEST_BUDGET_BYTES));
+    let earned_bytes = (state.tally.finished * BUDGET_PER_CALL_BYTES).min(LARGEST_BUDGET_BYTES);
+    let budget_bytes = state.lineage.budget_bytes.max(spare_bytes.min(earned_bytes));
     let recipes = state.results.unheld().saturating_sub(state.spilled_lineage.len());
     let history_bytes = recipes as u64 * state.tasks.mean_bytes() + state.tasks.step_bytes();
     (4 * history_bytes.saturating_sub(budget_bytes)).div_ceil(budget_bytes)
