@@ -172,6 +172,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |
 | [where-the-time-goes-with-stretches](where-the-time-goes-with-stretches.md), [a-fleet-replaced](a-fleet-replaced.md) | The main job on 192 real cores after the owner's redesign, and a spot fleet that is replaced under a job. |
 | [the-main-job-on-1000-cores](the-main-job-on-1000-cores.md) | The main job on 1,000 real cores, before the work on speed and after it. |
+| [single-calls](single-calls.md) | A small download is listed only when it is wanted again, a short fetch is not reported, and a driver with memory to spare keeps its recipes. |
 | [a-beat-on-each-link](a-beat-on-each-link.md) | Fewer reads and writes between a busy owner and its nodes, and the pace of a driver's loop. |
 | [stretches-stay-whole](stretches-stay-whole.md) | Recalls and reports that do not split a stretch, and leases in place of pings. |
 | [stretches-and-bundles](stretches-and-bundles.md), [owner-on-many-nodes](owner-on-many-nodes.md), [owner-threads](owner-threads.md) | Fewer entries and messages in the owner, its cost on 2,000 nodes, and its threads. |
