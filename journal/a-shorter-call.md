@@ -74,7 +74,8 @@ Up to 512 KiB of a call's unpins wait for its next request. To keep the pins the
 
 The lone call's earlier gap did not repeat, though one run was worse. It makes the same system calls in both versions.
 Of the 33 cases, only the queue took longer in its best run than 0.3.0 did in its worst. Its reader now confirms each item, which is a third call, so that an interrupted reader loses none.
-The other groups ran once each on a busy machine, where none was over 1.4 times slower but `as_completed`, at 2.2 µs against 1.2. That was not repeated or traced.
+The other groups ran once each on a busy machine, where none was over 1.4 times slower but `as_completed`, at 1.6 µs for each handle against 1.0 when repeated.
+Its iterator compared each handle with a sentinel. Without that it takes 0.89, 0.76 and 0.79.
 
 ## Not built
 
