@@ -19,7 +19,7 @@ and a request for room for each output of over 64 KiB.
 | Keep large inner values in the worker's own memory | Rejected. A crash would then repeat earlier steps. |
 | **Leave inner steps' outcomes in the ring, and wake the node only near the end of the line** | Built. Steps remain ordinary assignments, so no rule changed. |
 | **Ask for room for several steps at once** | Built, for up to 2 MiB. It was the commonest waking that was left: 742 of 2,656 turns in one node's trace. |
-| Send a worker its whole stretch, and not 20 ms of it | Not built. By that trace it would save about two wakings of a chain's fifteen. It would pin more inputs, let a stalled node's worker start more steps, and need a new rule to take steps back for another job. |
+| Send a worker its whole stretch, and not 20 ms of it | [Tried](patches/a-whole-stretch-in-line.patch) with 200 ms, and left out. Wakings for a step fell from 0.48 to 0.46 and 0.45, and the loop's time did not fall. It pins more inputs, lets a stalled node's worker start more steps, and would need a new rule to take steps back for another job. |
 
 The ring has two gates. The old one is for outcomes that somebody awaits, and makes the node poll every 3 ms. The new one is for inner steps. For those the node sets its timer to 50 ms, but it still reads the
 ring in any turn that comes 3 ms after the last reading. So the core never decides on an older picture than it did before.
@@ -56,6 +56,10 @@ The first run of the parent was disturbed by the host. The shares are from `acce
 **Neither goal is met.** With 2 ms steps the share gains about 0.01. With 0.2 ms the gain is within the noise, although a step costs 18 µs less.
 
 The costs: an inner step's outcome can reach its node 50 ms late, and a worker can hold 2 MiB of the store that it never uses. A lone call takes neither path.
+
+Small programs were timed on two CPUs of the busy machine, in three alternating runs. Fifty chains of 40 steps with values of 100 KB took 103, 164 and 100 ms, against 191, 185 and 317 before.
+A lone call, a flood of empty calls, a flood of pairs and a chain of 10,000 empty steps showed no difference beyond the noise, which was twofold.
+A lone chain of twenty 1 ms sleeps took 30 to 32 ms against 25 to 27 in those runs. Longer runs put the difference in the gaps between its steps at about 0.15 ms in all, and did not show its cause.
 
 ## Wrong guesses
 
