@@ -291,6 +291,7 @@ fn replies() -> Vec<Reply> {
             inputs,
             confinement: None,
             is_rebuild: false,
+            is_inner_step: true,
         }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
