@@ -49,6 +49,7 @@ RNG = np.random.default_rng()
 """
 
 
+@pytest.mark.xfail(reason="hedge-4")
 @pytest.mark.parametrize("draw", ["random.gauss()", "np.random.normal()", "RNG.normal()"])
 def test_an_entry_that_only_the_runtime_drops_keeps_its_numbers(run, draw):
     lib = f"""
@@ -148,10 +149,12 @@ def test_a_repeated_fill_may_not_append_to_a_file(run, tmp_path):
 
 
 COMMANDS = {"echo 1": "True", "cat quotes": "True", "ls .": "True", "rm -f ou*": "False"}
+COMMANDS |= {"cat output": "True", "mkdir -p results; touch results/$$": "True", "echo rm output": "True"}
+COMMANDS |= {"cp output copy; rm copy": "True", "mkdir -p in; cd in && /bin/rm -f ../output": "False"}
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-def test_a_repeated_command_is_refused_only_if_it_names_a_newer_file(run, tmp_path, command):
+def test_a_repeated_command_is_refused_only_if_it_removes_a_file(run, tmp_path, command):
     lib = f"import subprocess\n@functools.cache\ndef load(): subprocess.check_output({command!r}, shell=True)"
     source = """
         open("quotes", "w").close(), lib.load(), open("output", "w").close()

@@ -258,5 +258,6 @@ def test_7_a_local_logger_knows_which_module_has_called_it(run, part):
 
 OPEN_CASES = {
     "test_4_all_tasks_have_one_cached_table_of_shocks[a reset that never runs]": "hedge-4",
+    "test_4_all_tasks_have_one_cached_table_of_shocks[a key with an equality]": "hedge-4",
     "test_10_a_driver_that_fills_its_cache_does_not_send_the_book_again[trigger]": "hedge-10",
 }

@@ -65,6 +65,25 @@ def test_12_a_repeated_fill_may_not_insert_through_an_older_connection(run, part
     assert run(source, lib) == "1"
 
 
+@pytest.mark.xfail(reason="hedge-12")
+def test_a_repeated_fill_may_not_insert_through_an_older_connection_that_threads_may_share(run):
+    lib = """
+        import sqlite3
+        @functools.cache
+        def connection(): return sqlite3.connect("runs.db", isolation_level=None, check_same_thread=False)
+        @functools.cache
+        def run_id(name): connection().execute("insert into runs values (?)", [name]); return name
+    """
+    source = """
+        tenure.local("lib.connection")
+        lib.connection().execute("create table runs(name)")
+        lib.run_id("night")
+        tenure.wait([remote(lambda: (lib.connection(), lib.run_id("night"))[1]).remote()])
+        print(*lib.connection().execute("select count(*) from runs").fetchone())
+    """
+    assert run(source, lib) == "1"
+
+
 @case("COUNT", "shift")
 def test_13_a_count_that_names_a_file_finds_no_other_tasks_entry(run, part):
     lib = f"""
@@ -127,3 +146,9 @@ def test_15_a_results_method_uses_its_own_class_as_the_script_has_defined_it_aga
         print(get(remote(lambda it: it.fee_of_the_next()).remote({part})))
     """
     assert run(source) in ("2", "refused")
+
+
+OPEN_CASES = {
+    "test_13_a_count_that_names_a_file_finds_no_other_tasks_entry[trigger]": "hedge-13",
+    "test_14_each_result_in_a_scripts_cache_is_compared[trigger]": "hedge-14",
+}

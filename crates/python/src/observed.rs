@@ -38,9 +38,8 @@ impl Observed {
         kwargs: Option<&Bound<'py, PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
-        let result = uncounted(py, || fill(self.function.bind(py), self.on_miss.bind(py), args, kwargs))?;
-        self.on_result.bind(py).call1((&result,))?;
-        Ok(result)
+        let (function, on_miss) = (self.function.bind(py), self.on_miss.bind(py));
+        fill(function, on_miss, Some(self.on_result.bind(py)), 1, args, kwargs)
     }
 
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
@@ -64,36 +63,66 @@ pub fn fill_cache<'py>(
     kwargs: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     // The `partial` has been counted too.
-    uncounted(args.py(), || uncounted(args.py(), || fill(function, on_miss, args, kwargs)))
+    fill(function, on_miss, None, 2, args, kwargs)
 }
 
-/// Runs the body of a native call which Python has counted towards its recursion limit, as if it had not.
-fn uncounted<T>(py: Python<'_>, body: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-    // SAFETY: Python has counted this call, and the count is put back below.
-    unsafe { ffi::Py_LeaveRecursiveCall() };
-    let result = body();
-    // SAFETY: the GIL is held.
-    if unsafe { ffi::Py_EnterRecursiveCall(c"".as_ptr()) } != 0 {
-        return Err(PyErr::fetch(py));
-    }
-    result
-}
-
+/// Python has counted `counted_calls` native calls towards its recursion limit, and `function` runs as if it had not.
+///
+/// Each level of a recursion has this frame on the stack, so all that needs room is in functions that have returned by then.
+#[inline(always)]
 fn fill<'py>(
     function: &Bound<'py, PyAny>,
     on_miss: &Bound<'py, PyAny>,
+    on_result: Option<&Bound<'py, PyAny>>,
+    counted_calls: usize,
     args: &Bound<'py, PyTuple>,
     kwargs: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    let py = args.py();
-    let fill = on_miss.call1((args, kwargs))?;
-    let result = function.call(args, kwargs);
-    match &result {
-        _ if fill.is_none() => {}
-        Ok(value) => drop(fill.call_method1(intern!(py, "end"), (value,))?),
-        Err(error) => drop(fill.call_method1(intern!(py, "fail"), (error.value(py),))?),
+    // SAFETY: Python has counted those calls, and `end_fill` puts the count back.
+    (0..counted_calls).for_each(|_| unsafe { ffi::Py_LeaveRecursiveCall() });
+    let fill = begin_fill(on_miss, args, kwargs);
+    // SAFETY: the GIL is held, and the call gives a new reference, or null with an error set.
+    let result = fill.as_ref().and_then(|_| unsafe {
+        let kwargs = kwargs.map_or(std::ptr::null_mut(), Bound::as_ptr);
+        Bound::from_owned_ptr_or_opt(args.py(), ffi::PyObject_Call(function.as_ptr(), args.as_ptr(), kwargs))
+    });
+    end_fill(args.py(), fill, result, on_result, counted_calls)
+}
+
+/// `None` leaves Python's error set.
+#[inline(never)]
+fn begin_fill<'py>(
+    on_miss: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> Option<Bound<'py, PyAny>> {
+    on_miss.call1((args, kwargs)).map_err(|error| error.restore(args.py())).ok()
+}
+
+/// With no `result`, Python's error is set.
+#[inline(never)]
+fn end_fill<'py>(
+    py: Python<'py>,
+    fill: Option<Bound<'py, PyAny>>,
+    result: Option<Bound<'py, PyAny>>,
+    on_result: Option<&Bound<'py, PyAny>>,
+    counted_calls: usize,
+) -> PyResult<Bound<'py, PyAny>> {
+    let result = result.ok_or_else(|| PyErr::fetch(py));
+    let ended = match (fill.filter(|it| !it.is_none()), &result) {
+        (None, _) => Ok(()),
+        (Some(fill), Ok(value)) => fill.call_method1(intern!(py, "end"), (value,)).map(drop),
+        (Some(fill), Err(error)) => fill.call_method1(intern!(py, "fail"), (error.value(py),)).map(drop),
+    };
+    // SAFETY: the GIL is held.
+    if (0..counted_calls).any(|_| unsafe { ffi::Py_EnterRecursiveCall(c"".as_ptr()) } != 0) {
+        return Err(PyErr::fetch(py));
     }
-    result
+    let result = ended.and(result)?;
+    if let Some(on_result) = on_result {
+        on_result.call1((&result,))?;
+    }
+    Ok(result)
 }
 
 /// Takes the place of a cache's own look-up.
@@ -102,6 +131,17 @@ unsafe extern "C" fn check_and_look_up(
     args: *mut ffi::PyObject,
     kwargs: *mut ffi::PyObject,
 ) -> *mut ffi::PyObject {
+    // SAFETY: Python has called this as that cache's look-up, and so meant to call the real one with these.
+    unsafe { checked_look_up(cached).map_or(std::ptr::null_mut(), |look_up| look_up(cached, args, kwargs)) }
+}
+
+/// The cache's own look-up, or `None` with Python's error set. It has its own frame for the reason that [`fill`] gives.
+///
+/// # Safety
+///
+/// `cached` must have been through [`observe_cache`].
+#[inline(never)]
+unsafe fn checked_look_up(cached: *mut ffi::PyObject) -> Option<LookUp> {
     let checked = Python::attach(|py| {
         // SAFETY: `observe_cache` has put an `Observed` in that word, together with this function.
         let observed = unsafe {
@@ -112,8 +152,7 @@ unsafe extern "C" fn check_and_look_up(
         let report = |has_changed: bool| if has_changed { on_change.call0(py).map(drop) } else { Ok(()) };
         inputs.get().have_changed(py).and_then(report).map(|()| *look_up).map_err(|error| error.restore(py))
     });
-    // SAFETY: it is the function that Python meant to call with these.
-    checked.map_or(std::ptr::null_mut(), |look_up| unsafe { look_up(cached, args, kwargs) })
+    checked.ok()
 }
 
 /// Has a cached function call `on_result` after each miss, and `on_change` before a look-up at which `inputs` do not hold.

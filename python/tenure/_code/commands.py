@@ -1,10 +1,12 @@
 """The command in an audit event of `os.system` or `subprocess.Popen`."""
 
 import contextlib
+import glob
 import itertools
 import os
 import re
 import shlex
+from collections.abc import Iterator
 from typing import Any
 
 EVENTS = ["os.system", "subprocess.Popen"]
@@ -12,6 +14,7 @@ EVENTS = ["os.system", "subprocess.Popen"]
 _WORD = re.compile(r"""[^\s"'<>|;&=]+""")
 _VARIABLE = re.compile(r"\$(\w+)|\$\{(\w+)\}")
 _MOST_WORDS, _MOST_FOLDERS = 200, 4
+_REMOVERS = "rm", "unlink", "shred"
 
 
 def text_of(event: str, args: tuple[Any, ...]) -> str:
@@ -49,3 +52,33 @@ def paths_of(event: str, args: tuple[Any, ...]) -> set[str]:
         folders = sorted(filter(os.path.isdir, paths))[:_MOST_FOLDERS]
         return paths | {os.path.join(at, it) for at in folders for it in names if it and "\0" not in it}
     return set()
+
+
+def removed_files(event: str, args: tuple[Any, ...]) -> Iterator[str]:
+    """The existing files that its own words remove, as `rm -rf out` does. A program may remove others."""
+    folder = os.fsdecode((event == "subprocess.Popen" and args[2]) or ".")
+    for program, *operands in _simple_commands(event, args):
+        if program == "cd" and operands:
+            folder = os.path.join(folder, operands[-1])
+        patterns = operands if os.path.basename(program) in _REMOVERS else ()
+        for name in (it for each in patterns for it in glob.iglob(each, root_dir=folder)):
+            if not os.path.islink(path := os.path.join(folder, name)):
+                path = os.path.realpath(path)
+                inside = (os.path.join(at, it) for at, _, names in os.walk(path) for it in names)
+                yield from filter(os.path.isfile, itertools.chain([path], inside))
+
+
+def _simple_commands(event: str, args: tuple[Any, ...]) -> list[list[str]]:
+    """The words of each, if a shell runs it. A redirection's target counts as a command of its own."""
+    text = text_of(event, args)
+    if event == "subprocess.Popen":
+        words = [args[1]] if isinstance(args[1], str | bytes | os.PathLike) else args[1]
+        if (words := list(map(os.fsdecode, words)))[1:2] != ["-c"] or not words[0].endswith("sh"):
+            return [words] if words else []
+        text = text.partition(" -c ")[2]
+    lexer = shlex.shlex(text.replace("\n", ";"), posix=True, punctuation_chars=True)
+    lexer.whitespace_split, lexer.commenters = True, ""
+    with contextlib.suppress(ValueError):  # A quote is not closed.
+        groups = itertools.groupby(filter(None, lexer), lambda it: bool(it.strip(lexer.punctuation_chars)))
+        return [[*words] for is_word, words in groups if is_word]
+    return []

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from itertools import islice
 from typing import Any
 
-from tenure._code import cached_commands, left_out, local
+from tenure._code import left_out, local
 from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
@@ -24,7 +24,6 @@ _MOST_NAMES = 1000
 _SAFE_SUBJECTS = {
     "cleared",
     "first_draw",
-    "first_run_of_command",
     "has_data",
     "has_imported",
     "import_variables",
@@ -62,7 +61,6 @@ def answer(key: str, others: Subjects) -> bytes:
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(_is_data, paths)),
         "files": lambda paths: list(filter(os.path.isfile, paths)),
-        "first_run_of_command": cached_commands.began_ns,
         "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
         "left_out": left_out.matching,

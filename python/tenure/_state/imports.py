@@ -7,7 +7,6 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple, TypeVar
 
-from tenure._code import cached_commands
 from tenure._code.unsent import libraries
 from tenure._inspection import drivers_changes, drivers_uses, history, modules, refusal
 from tenure._inspection.modules import Place
@@ -36,7 +35,6 @@ _thread = _Thread()
 def watch() -> None:
     surroundings.watch()
     drivers_uses.watch()
-    cached_commands.watch()
     _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec = _find, _load, _reload
     _bootstrap.module_from_spec = _create
     history.note_unseen(modules.job_modules())

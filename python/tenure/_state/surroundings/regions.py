@@ -16,7 +16,7 @@ from tenure._inspection.digests.properties import Observer
 from tenure._inspection.memos import Memo
 from tenure._inspection.modules import ABSENT
 from tenure._native import Signs
-from tenure._state.surroundings import cached_entries, fills, lasting_memos, own_files
+from tenure._state.surroundings import cached_entries, fills, lasting_memos
 from tenure._state.surroundings.cached_entries import Entries, Hooks, Store
 
 
@@ -45,7 +45,6 @@ class Region:
         """It follows each reading of new variables. What the caches have by then is taken as it is."""
         assert self.ledger is not None
         if caches := [*self.ledger.caches()]:
-            own_files.watch()
             self._entries().observe(caches, self.ledger.scope, self._hooks)
             on_result = functools.partial(cached_entries.note_property, self._hooks.on_result)
             self.ledger.observe_properties(Observer(fills.of_property, on_result))
