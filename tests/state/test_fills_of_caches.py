@@ -149,8 +149,12 @@ def test_a_repeated_fill_may_not_append_to_a_file(run, tmp_path):
 
 
 COMMANDS = {"echo 1": "True", "cat quotes": "True", "ls .": "True", "rm -f ou*": "False"}
-COMMANDS |= {"cat output": "True", "mkdir -p results; touch results/$$": "True", "echo rm output": "True"}
-COMMANDS |= {"cp output copy; rm copy": "True", "mkdir -p in; cd in && /bin/rm -f ../output": "False"}
+COMMANDS |= {
+    "cat output || true": "True",
+    "mkdir -p results; touch results/$$": "True",
+    "echo rm output": "True",
+}
+COMMANDS |= {"cp quotes copy; rm copy": "True", "mkdir -p in; cd in && /bin/rm -f ../output": "False"}
 
 
 @pytest.mark.parametrize("command", COMMANDS)
