@@ -67,7 +67,7 @@ The rule assumes that a cached function is meant to have one value for a key, bu
 
 ## Random numbers after the streams
 
-Two narrower rules replaced them.
+Two narrower rules replaced them, and the second [was undone too](#four-guesses-that-did-harm).
 
 - **A worker whose fill has drawn doubts its results**, so they are kept. A rebuild may miss where its task hit, and no rule short of streams for fills makes those alike.
 - **An entry that only the runtime drops keeps its numbers.** The first fill draws from its task's stream, as it always did, so a seed or a restored state works. A later fill of the same key starts where that one did, and its task's stream is put back. The key must have the same digest, or scenarios that an undone count makes equal would share a path.
@@ -81,12 +81,29 @@ These were considered and not built. The reasons come from the existing tests' p
 | Two workers with different results for a key raise. | It refuses that file name, and any cached model that is fitted with no seed. |
 | A property that may be dropped keeps its numbers too. | A program that resamples would get one path in every round, since its drop leaves no trace. |
 
+## Four guesses that did harm
+
+A tester of the next fixes found seven regressions (memo-1 to memo-7). Three fixes were undone, and two guards were narrowed. The table has the three, and the guard of commands.
+
+| Fix | How it failed | Why it was not corrected |
+|---|---|---|
+| hedge-4: a dropped entry's fill replays its numbers, by the digest of its key. | Objects that are compared by identity have equal digests, so a thousand paths had one shock (memo-1). | To compare keys, a worker must keep them past their task. The rule also guessed at evictions, inner caches and threads, and with two workers there are two tables anyway (pricer-3). |
+| hedge-13: an entry ends with its task if its fill has used a file that the task wrote. | A log or a lock file ended every entry, so twenty tasks had twenty tables of shocks (memo-5). | To leave out appends is one more exception. Any entry that ends by a guess can change a drawn value, as long as hedge-4 is open. |
+| hedge-14: all of a script cache's results are sent. | Each bump read every key again, and took up to ten times as long (memo-6). | Digests that were kept would still travel with each bump. The bug needs a script whose own cache is stale, and the wait needs only a large cache. |
+| hedge-11: a repeated command may name no newer file. | It refused `mkdir -p out`, and `cat` of a newer file. | It was narrowed to commands that say that they remove a file. Most commands that name a file only read it, so the wider rule would mostly stop sound programs. |
+
+The code of the first three is in `patches/`, under those ids. Apply hedge-4's before hedge-13's.
+
+The guard of older SQLite connections (hedge-12) no longer makes any read-only, since that acts on all of a connection's users (memo-2, memo-3).
+A task's clearing still reaches the driver (pricer-6), though that slows tasks which clear what they have not used (memo-4). A stale price is worse than that wait.
+
 ## What is left
 
-- A repeat's request to a server, and its command that finds its files for itself (hedge-11).
+- A repeat's request to a server, its command that destroys files without `rm` or `>` (hedge-11), and its write through an older connection that is shared (hedge-12).
 - A task's clearing does not reach calls that were submitted before it (pricer-6).
-- Each worker has other numbers in a `functools` cache (pricer-3), and each task in a property that may be dropped (hedge-4).
-- A count that names a file which native code writes (hedge-13), and a key of a cache that is declared `local`.
+- Each worker has other numbers in a `functools` cache (pricer-3), and each task in an entry that ends with it (hedge-4).
+- A count that names a file (hedge-13), and a key of a cache that is declared `local`.
+- A script cache's constant results past the 256th are not compared (hedge-14).
 - A command that is a free function, and a library's static state (known-25).
 
 ## The long run of the fork oracle

@@ -10,14 +10,16 @@ The guard of a repeated fill does not refuse a command.
 
 ## Fix
 
-The driver notes when it first ran each command. A repeat of that command raises if it names a file that has been written since, or a folder with such a file. The driver's own run has already done its harm to older files, so `git rev-parse` and a command that reads the job's inputs still run.
+A repeat raises before a command whose own words remove an existing file, with `rm`, `unlink` or `shred`. That is the rule for `os.remove` too. A file that an earlier command of the same fill has named before it existed counts as the fill's own.
 
-**It is open for a command that finds its files for itself**, such as `make clean`, and for a request to a server.
+The first fix refused any command that named a newer file, and so also `mkdir -p out` and `cat`. [What a fill does](../what-a-fill-does.md#four-guesses-that-did-harm) says why that went.
+
+**It is open for any other command that destroys a file**, such as `make clean`, `cp` or `mv`, and for a request to a server.
 
 ## Tests
 
-`test_11_` in `test_what_fills_leave_wrong.py`, and `a_repeated_command_is_refused_only_if_it_names_a_newer_file`. The open case is `a_repeated_fill_may_not_run_a_script_that_removes_a_file`.
+`test_11_` in `test_what_fills_leave_wrong.py`, and `a_repeated_command_is_refused_only_if_it_removes_a_file`. The open case is `a_repeated_fill_may_not_run_a_script_that_removes_a_file`.
 
 ## Cost
 
-A repeated command that only reads a newer file, or that writes its own output again, raises too. So does `mkdir -p` for a folder with such a file. Declaring the cache `local` lets it run. The driver waits for one tick of the clock, at most 10 ms, before a cached function's command.
+A repeat also raises for an `rm` of a file that would have been made again, or that an earlier command has made without naming it. Declaring the cache `local` lets it run.

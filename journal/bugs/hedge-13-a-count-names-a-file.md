@@ -10,14 +10,8 @@ The worker undoes the count but keeps the entry, whose key is a plain string.
 
 ## Fix
 
-An entry ends with its task if its fill has opened a file that the task had written before, or was given the name of one (`own_files.py`). A file that the function itself writes does not count.
-
-**It is open for a file that native code or a command has written**, since only Python's own writes are seen.
+**It is open.** An entry was made to end with its task if its fill had used a file that the task had written. A log or a lock file then gave each task other random numbers ([memo-5](memo-5-a-shared-log-drops-each-entry.md)), so that was undone. [What a fill does](../what-a-fill-does.md#four-guesses-that-did-harm) has the attempt.
 
 ## Tests
 
-`test_13_` in `test_what_fills_leave_wrong.py`, and `an_entry_lasts_beside_files_that_its_task_or_its_own_function_writes`. The open case is `a_count_that_names_a_native_file_finds_no_other_tasks_entry`.
-
-## Cost
-
-A task that downloads a file and then loads it with a cached function leaves no entry, so its worker loads that file twice.
+`test_13_` and `a_count_that_names_a_native_file_finds_no_other_tasks_entry` in `test_what_fills_leave_wrong.py` are expected to fail.

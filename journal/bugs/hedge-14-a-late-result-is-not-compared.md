@@ -10,14 +10,8 @@ A tester of the fixes to caches showed it. The driver filled 300 entries and cha
 
 ## Fix
 
-Whenever the function is sent, all of the cache's results go with it. Plain keys and results travel as they are, since digests of many would be slow.
-
-**One case is still open.** Past 256 constant results, a new one sends the function again only when their number has doubled. So a result that the driver adds in between is not compared until something else has changed. That matters if it was computed during a bump which the driver has undone before its next call. To send every new result would make hedge-10 unbounded.
+**It is open.** To send all of the cache's results with the function made each bump up to ten times slower ([memo-6](memo-6-each-send-digests-the-whole-cache.md)), so that was undone. [What a fill does](../what-a-fill-does.md#four-guesses-that-did-harm) has the attempt.
 
 ## Tests
 
-`test_14_` in `test_what_fills_leave_wrong.py`. The open case is `a_late_result_that_the_script_has_cached_during_a_bump_is_compared`.
-
-## Cost
-
-With 10,000 entries, sending the function takes 20 ms for 16. A task's repeat of a later key takes 45 µs for 29, since it is now guarded.
+`test_14_` in `test_what_fills_leave_wrong.py` and `a_late_result_that_the_script_has_cached_during_a_bump_is_compared` are expected to fail.

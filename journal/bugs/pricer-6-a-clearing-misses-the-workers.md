@@ -22,4 +22,4 @@ A task that only clears modules' caches tells the driver before it ends. The dri
 
 ## Cost
 
-A property that the program drops is computed once in each task, and not once in each worker.
+A task that clears a cache which it has not used slows the next call ([memo-4](memo-4-a-tidy-task-slows-each-call.md)). A property that the program drops is computed once in each task, and not once in each worker.

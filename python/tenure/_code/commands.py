@@ -72,8 +72,9 @@ def _simple_commands(event: str, args: tuple[Any, ...]) -> list[list[str]]:
     """The words of each, if a shell runs it. A redirection's target counts as a command of its own."""
     text = text_of(event, args)
     if event == "subprocess.Popen":
-        words = [args[1]] if isinstance(args[1], str | bytes | os.PathLike) else args[1]
-        if (words := list(map(os.fsdecode, words)))[1:2] != ["-c"] or not words[0].endswith("sh"):
+        is_one_word = isinstance(args[1], str | bytes | os.PathLike)
+        words = [os.fsdecode(it) for it in ([args[1]] if is_one_word else args[1])]
+        if words[1:2] != ["-c"] or not words[0].endswith("sh"):
             return [words] if words else []
         text = text.partition(" -c ")[2]
     lexer = shlex.shlex(text.replace("\n", ";"), posix=True, punctuation_chars=True)
