@@ -12,7 +12,7 @@ From reading, the native wrapper in `observed.rs` adds its frames to each level,
 
 ## Fix
 
-The work before and after a miss has functions of its own, which have returned while the recursion goes on. A module's cached function now reaches a depth of 6,000, where 1ee611c8 crashed. One of the script's reaches 4,000, where 1ee611c8 crashed too. Those figures are from builds with no link-time optimization.
+The work before and after a miss has functions of its own, which have returned while the recursion goes on. A module's cached function now reaches a depth of 6,000, where 1ee611c8 crashed. One of the script's reaches 4,000, where 1ee611c8 crashed too. Those figures are from builds with no link-time optimization. A release build reaches 7,000 and 4,000, and crashes at 8,000 and 5,000.
 
 **It is still open** past those depths, since each level has a native frame that a plain loop lacks.
 
