@@ -18,4 +18,4 @@ A tester of the operator's tools found it at 1acf5991. Its kind is "lost data" (
 
 **The test.** Run `pytest tests/operations/test_what_a_submitted_script_misses.py -k "through_a_pipe_is_saved_whole"`.
 
-**The cost.** A job that leaves an idle server with a log in its folder ends 2 s later. One whose server ignores the end of a pipe, or stays busy with such a log, fails after 5 minutes.
+**The cost.** A job that leaves an idle server with a log in its folder ends 2 s later. One whose server ignores the end of a pipe, or stays busy with such a log, fails after 5 minutes. [clerk-2](clerk-2-waiting-command-is-cut.md) and [clerk-7](clerk-7-server-behind-a-pipe.md) have since changed which commands count as servers.

@@ -125,8 +125,8 @@ class Setup(NamedTuple):
         sys.meta_path.insert(0, importer)
         importer.note_start()
         unsent.watch(client, self.folder, self.import_paths, self.working_dir is not None)
-        if self.launch_folder is not None:
-            submitted.watch_worker(client, *self.launch_folder)
+        if self.launch_folder is not None and submitted.watch_worker(client, *self.launch_folder):
+            unsent.watch_directory()
         return guard.watch
 
 

@@ -20,7 +20,7 @@ VARIABLE = "TENURE_LEFT_OUT"
 """A launch gives its script the file that has the names. They are relative to that file's folder."""
 
 Tree = dict[str, Any]
-"""A folder's entries by name. Each is a `Tree`, `_FILE` or `_UNREAD`."""
+"""A folder's entries by name. Each is a `Tree`, `_FILE`, `_UNREAD`, or `None` if the script removes it."""
 
 _FILE, _UNREAD = False, True
 """The second is a folder that is not empty, and that may be too large to walk."""
@@ -79,6 +79,18 @@ def _tree() -> Tree:
     return {}
 
 
+def forget(path: str, *, is_folder: bool) -> None:
+    """The script removes this absolute path. From a shell, that would also remove what was left out."""
+    if not _file or not path.startswith(top := os.path.join(os.path.dirname(_file), "")):
+        return
+    *above, name = path.removeprefix(top).split("/")
+    tree = _tree()
+    for part in above:
+        tree = inner if isinstance(inner := tree.get(part), dict) else {}
+    if name in tree and (tree[name] is not _FILE) == is_folder:
+        tree[name] = None  # Another thread may be going through the names.
+
+
 def matching(folder: str, pattern: str) -> list[str]:
     """What a search of this absolute path would have come upon, relative to it."""
     top, parts = os.path.dirname(_file or ""), [it for it in pattern.split("/") if it not in ("", ".")]
@@ -97,6 +109,8 @@ def _matches(tree: Tree, parts: list[str], path: str) -> Iterator[str]:
         yield from _matches(tree, rest or ["*"], path)
     for name in [part] if part in tree else fnmatch.filter(tree, part):
         inner, deeper = tree[name], parts if part == "**" else rest
+        if inner is None:
+            continue
         if not deeper or inner is _UNREAD:
             yield os.path.join(path, name)
         elif inner is not _FILE:

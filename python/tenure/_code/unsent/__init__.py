@@ -177,6 +177,7 @@ class _CurrentFolder(_Lookup):
         _, frame = callers.past_helpers(sys._getframe().f_back)
         if frame is not None and callers.is_of_the_job(frame):
             _refuse_if_left_behind("asks for its directory")
+            submitted.note_asking_for_directory()
         return self.__wrapped__(*args, **options)
 
 
@@ -242,7 +243,7 @@ def _refuse_if_left_behind(what: str) -> None:
 
 def begin_task() -> None:
     missing.missed.clear()
-    submitted.written.clear()
+    submitted.begin_task()
     old_checkouts.begin_task()
     native_reads.begin_task()
 
