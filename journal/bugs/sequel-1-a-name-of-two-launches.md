@@ -10,7 +10,7 @@ A name's first stage was loaded from launch 1, and its last stage ran in launch 
 
 ## Fix
 
-A launch that loads some of a name's values and runs its other tasks says so in the name's record. Its record of a file then replaces the earlier launch's, as a later task's does within one launch. Reads, rows and appended bytes are still judged for each launch.
+A launch that loads some of a name's values and runs its other tasks says so in the name's record. If it has replaced or removed a file, its record then counts in place of the earlier launch's. Reads, rows and appended bytes are still judged for each launch, so a name whose later stage has appended is still computed again. [eddy-1](eddy-1-a-repeated-stage-appends-again.md) says why.
 
 The first try merged the records of all the launches that a value's parts came from. That did nothing, since each stage is judged alone. Taking any later launch's record would be wrong: a launch may have computed the first stage afresh and not have saved it.
 

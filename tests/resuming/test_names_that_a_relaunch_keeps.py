@@ -146,9 +146,8 @@ def test_a_name_that_writes_nothing_does_not_walk_the_folder(desk, night, pair):
     assert int(answer_of(desk.submit())) < 3000
 
 
-@pytest.mark.parametrize("ending", ["write_text('final')", "open('a').write(' and more')"])
-def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(night, ending):
-    night.write(f"""
+def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(night):
+    night.write("""
         report = pathlib.Path(os.environ["RUN"] + "-report")
         @tenure.remote
         def draft():
@@ -157,7 +156,7 @@ def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(nig
         def finish(length):
             if os.environ["HANGING"]:
                 trace.stop_at("gate")
-            report.{ending}
+            report.write_text("final")
             return os.urandom(8).hex()
         def write():
             lengths.append(tenure.get(draft.remote()))

@@ -388,10 +388,10 @@ def records_of(index: Index, saved: list[Found]) -> Iterator[tuple[str, str, Fil
 
 
 def _gives_way(key: str, earlier: FileState | None, later: FileState | None) -> bool:
-    """Each launch's reads, rows and appended bytes are judged apart."""
+    """Only if nothing is left of the earlier bytes. Each launch's reads and rows are judged apart."""
     if earlier is None or earlier.kind in (READ, CONTAINER) or key.startswith(FOLLOWS):
         return False
-    return earlier.kind != APPENDED or later is None or later.kind != APPENDED
+    return later is None or later.kind == WRITTEN
 
 
 def name_of(saved: list[Found]) -> str:
