@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tenure_core::{Resources, UNIT};
+use tenure_core::{AccountRules, Accounts, Resources, UNIT};
 use tenure_sim::plan::{Fault, Folder, Manner, Place, Step, Task};
 use tenure_sim::{Exemption, Report};
 
@@ -110,4 +110,34 @@ fn a_task_that_is_handed_back_as_a_cut_heals_has_not_starved() {
         }
         passes(&script.0);
     }
+}
+
+/// Two jobs submit long tasks from node 1: first a job of low priority with this cap, and then, with no head, an ordinary one.
+fn two_accounts_on_one_node(cap: Option<u64>) -> Script {
+    let job = |start, count| {
+        let children = vec![submit(anywhere(1, [sleep(30.0)]), &[], &[]); count];
+        let steps = [vec![sleep(start)], children, (0..count).map(get).collect()].concat();
+        let mut parent = task_on(1, steps, value(SMALL, &[]));
+        parent.needs.cpu = 0;
+        [sleep(1.0), submit(parent, &[], &[]), get(0)]
+    };
+    let restart_after = Duration::from_secs(60);
+    let mut script = Script::new(3, job(6.0, 5))
+        .driver(job(1.0, 4))
+        .at(4.0, Fault::CrashHead { manner: Manner::Plain, restart_after, folder: Folder::Current });
+    let rules = AccountRules { priority: -1, cap, ..AccountRules::DEFAULT };
+    script.0.accounts = Accounts([("4".into(), rules)].into()).into();
+    script
+}
+
+/// Open: beat-2.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_capped_accounts_tasks_hide_no_idle_node() {
+    two_accounts_on_one_node(Some(2 * UNIT)).check(|_| {});
+}
+
+#[test]
+fn nor_do_those_of_an_account_with_no_cap() {
+    two_accounts_on_one_node(None).check(|_| {});
 }
