@@ -10,14 +10,19 @@ An actor whose call is refused as overtaken takes that to mean that it has outli
 
 ## Fix
 
-This is a partial fix, and **the case above is still open**. When the life of a retired actor is given up, its table is marked, and a call that is then refused is not sent again. That mends the seed. But the order to give up comes only while the runner still has the life, which is usually a moment. With the fix, the real case still gave 200 in seven runs of eight.
+The calls that a retired actor leaves unstarted count as children of its life, as a task's do (`leave_children`). So the order to give up an ancestor reaches them, and they are withdrawn. A driver's actor has no ancestors, and an actor that is moving has not retired, so both are left as they were.
 
-The next thing to try is to count a retired actor's unstarted calls as children of its life (`leave_children`), as a task's are. The life is stopped like a redundant attempt, so that must not withdraw the calls of an actor whose ancestors count. Refusing every overtaken call of a retired actor would be wrong, since a shared actor may rightly outlive its ancestors and retire later.
+An actor that others have used stopped being its creator's child only while it was alive. It now stays so after it retires. Otherwise the loss of its creator's ancestor would cancel calls that it had made for those others.
+
+A first fix marked the actor's table when its life was given up. The runner has the life for only a moment after it retires, so the real case still gave 200 in seven runs of eight. That fix has been deleted.
+
+From reading, one corner changes for the worse. A shared actor retires with a call waiting, and then its owner's node is lost together with an ancestor's attempt. The call is an orphan of that attempt, so it is cancelled, where it used to run. The actor itself would have died with that node.
 
 ## Tests
 
-`test_nor_does_an_actor_that_has_retired` is expected to fail. The partial fix has no test but the seed.
+They are in `tests/ray_core/test_calls_of_finished_children.py`. `test_nor_does_an_actor_that_has_retired` and both cases of `test_a_retired_actors_call_ends_with_an_attempt_that_is_lost_with_its_node` gave 200 without the fix.
+Five more cases check that the call still runs if the actor was shared or no attempt is lost. They passed before the fix too.
 
 ## Cost
 
-Giving up a retired actor looks once at each table of its node.
+A task's actor that retires with calls waiting is remembered by its owner until they have started, which takes a few messages. If an ancestor raises and is retried meanwhile, the retry waits for those calls, as it does for a child task's. Neither cost was timed.

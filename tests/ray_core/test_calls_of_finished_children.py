@@ -1,5 +1,6 @@
 """The waiting calls of a lost attempt's finished children are cancelled, as its own are."""
 
+import contextlib
 import os
 import signal
 import time
@@ -7,7 +8,7 @@ import time
 import pytest
 
 import tenure
-from support.actors import Log, crash, start
+from support.actors import Log, crash, fail, start
 from support.processes import is_running
 from support.tasks import gated, get
 from support.trace import eventually
@@ -155,4 +156,99 @@ def test_an_actor_that_has_outlived_a_lost_attempt_goes_on_calling(pair, trace):
     get(opened)
 
 
-OPEN_CASES = {"test_nor_does_an_actor_that_has_retired": "core-95"}
+def await_exit(pid):
+    eventually(lambda: not is_running(pid), "the actor to retire")
+
+
+@pytest.mark.parametrize("retires", ["before the loss", "after the retry's call"])
+def test_a_shared_actors_call_outlasts_both_it_and_the_attempt_that_created_it(cluster, trace, retires):
+    cluster.start(2, cpus=3)
+    total, amounts = start(Total), [gated.remote(trace, "amount", 100)]
+    shelf = start(Shelf)
+
+    @tenure.remote
+    def child():
+        get(shelf.put.remote([start(Poster)]))
+        # A younger child that is unfinished keeps the actor in the list of this attempt's children.
+        gated.remote(trace, "younger", None)
+
+    @tenure.remote
+    def parent():
+        if trace.note("begun") == 1:
+            get(child.remote())
+            trace.stop_at("created")
+            crash()
+        get(total.add.remote(1))
+
+    get(total.reset.remote())
+    booked = parent.remote()
+    trace.wait_for("created")
+    posters = get(shelf.take.remote())
+    pid = get(posters[0].post.remote(total, amounts))
+    if retires == "before the loss":
+        posters.clear()
+        await_exit(pid)
+    trace.open("created")
+    get(booked)
+    posters.clear()
+    await_exit(pid)
+    trace.open("amount")
+    eventually(lambda: get(total.read.remote()) == 101, "the shared actor's call to run")
+
+
+@pytest.mark.parametrize("creator", ["the driver", "a task that returns", "a task that raises"])
+def test_a_retired_actors_call_runs_if_no_attempt_is_lost(cluster, trace, creator):
+    cluster.start(2, cpus=3)
+    total, amounts = start(Total), [gated.remote(trace, "amount", 100)]
+
+    def create():
+        await_exit(get(start(Poster).post.remote(total, amounts)))
+        if creator == "a task that raises":
+            fail("too late")
+
+    get(total.reset.remote())
+    if creator == "the driver":
+        create()
+    else:
+        with contextlib.suppress(LookupError):
+            get(tenure.remote(create).remote())
+    trace.open("amount")
+    eventually(lambda: get(total.read.remote()) == 100, "the retired actor's call to run")
+
+
+@pytest.mark.parametrize("owner", ["lives", "dies too"])
+def test_a_retired_actors_call_ends_with_an_attempt_that_is_lost_with_its_node(cluster, trace, owner):
+    sound, doomed = cluster.start(2, cpus=3)
+    total, amounts = start(Total, **sound.pin), [gated.options(**sound.pin).remote(trace, "amount", 100)]
+    pin = sound.pin
+
+    @tenure.remote(**(sound if owner == "lives" else doomed).pin)
+    def child():
+        await_exit(get(start(Poster, **pin).post.remote(total, amounts)))
+
+    @tenure.remote(**doomed.pin)
+    def parent():
+        get(total.reset.remote())
+        if trace.note("begun") == 1:
+            get(child.remote())
+            trace.stop_at("retired")
+        trace.note("reset")
+        get(post(total, amounts))
+        time.sleep(3)
+        return get(total.read.remote())
+
+    booked = parent.remote()
+    trace.wait_for("retired")
+    doomed.kill()
+    doomed.start()
+    trace.wait_for("reset")
+    trace.open("amount")
+    assert get(booked) == 100
+
+
+class Shelf:
+    def put(self, things):
+        self.things = things
+
+    def take(self):
+        return vars(self).pop("things")

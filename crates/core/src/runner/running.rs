@@ -88,11 +88,6 @@ impl Runner {
         slot.is_some_and(|slot| slot.template.stream.is_some())
     }
 
-    /// Whether it is the life of an actor that is no longer needed.
-    pub fn is_retiring(&self, id: SlotId) -> bool {
-        self.slots.get(id).is_some_and(|slot| slot.is_retiring)
-    }
-
     /// Whether the attempt's submitter will hear of its outcome.
     pub fn has_submitter(&self, id: SlotId) -> bool {
         self.slots.get(id).is_some_and(|slot| slot.halt != Some(Halt::SubmitterGone))

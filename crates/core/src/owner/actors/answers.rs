@@ -110,9 +110,9 @@ fn on_finished(
 
 fn on_unfinished(state: &mut OwnerState, ended: Ended, mut end: Option<CallEnd>, services: &mut Services) {
     let call = ended.task.seq;
-    // An actor ends with an attempt that is given up, unless others share it. So this one has outlived its ancestors,
-    // unless it had retired by then and only its table is left.
-    if end == Some(CallEnd::Overtaken) && state.actors.is_of_actor && !state.actors.is_given_up {
+    // An actor ends with an attempt that is given up, unless others share it. So this one has outlived its ancestors.
+    // If it had retired by then, its calls have been withdrawn, and are not sent again.
+    if end == Some(CallEnd::Overtaken) && state.actors.is_of_actor {
         let origin = Arc::make_mut(state.actors.caller.origin.get_or_insert_default());
         let life = origin.attempts.names().last().copied();
         origin.attempts = life.map(|life| Ancestors::default().followed_by(life)).unwrap_or_default();

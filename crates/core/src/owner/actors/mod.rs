@@ -48,8 +48,6 @@ pub(super) struct Actors {
     caller: line::Caller,
     /// Whether the owner's process is itself an actor. It is known from its first call.
     pub is_of_actor: bool,
-    /// That actor had retired when an ancestor was given up, so the calls that it has left are that ancestor's.
-    is_given_up: bool,
 }
 
 impl Actors {
@@ -138,11 +136,6 @@ impl Owner {
         }
         (actors.caller.task, actors.is_of_actor) = (task, is_actor);
         actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
-    }
-
-    /// Does nothing unless the owner is the actor that has made its calls in this life.
-    pub fn on_life_given_up(&mut self, life: SlotId) {
-        self.state.actors.is_given_up |= self.state.actors.caller.attempt == Some(life);
     }
 
     /// The attempt's unfinished calls, in their order for each actor.
