@@ -349,9 +349,9 @@ def test_control_7_the_ends_of_long_chains_stay_on_other_nodes(cluster, tmp_path
 
 
 OPEN_CASES = {
-    "test_brink_4_a_running_total_keeps_up_with_its_parts_on_four_nodes": "brink-4",
+    "test_brink_4_a_running_total_keeps_up_with_its_parts_on_four_nodes": "brink-4?",
     "test_brink_4_a_running_total_does_not_fill_the_stores_and_disks_of_four_nodes": "brink-4",
-    "test_brink_5_one_lost_node_does_not_run_each_mapper_once_for_every_lost_reducer": "brink-5",
+    "test_brink_5_one_lost_node_does_not_run_each_mapper_once_for_every_lost_reducer": "brink-5?",
     "test_brink_6_a_batch_of_values_that_are_far_smaller_than_the_stores_can_be_read": "brink-6",
 }
 
