@@ -135,10 +135,12 @@ def plan_a_large_book(cluster, trace, **node_options):
     assert tenure.get(tenure.get(planned)[0], timeout=60) == CHAINS * DEPTH
 
 
+@pytest.mark.alone
 def test_brink_2_a_task_on_a_spot_node_returns_a_handle_with_a_million_pending_ancestors(cluster, trace):
     plan_a_large_book(cluster, trace, **SPOT)
 
 
+@pytest.mark.alone
 def test_control_2_a_task_on_another_node_returns_that_handle(cluster, trace):
     plan_a_large_book(cluster, trace)
 
