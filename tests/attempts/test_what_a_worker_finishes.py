@@ -193,3 +193,6 @@ threading.Thread(target=beat).start()
 def write(row): pass
 """
     assert job(source, ending="sink.STOP.append(1)").exit_code() == 0
+
+
+OPEN_CASES = {"test_an_imports_thread_with_a_long_backlog_saves_its_rows_or_fails_the_job[not STOP]": "old-2"}

@@ -81,10 +81,10 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
     return ""
 
 
-def is_the_tasks_doing() -> bool:
-    return not is_called_from("logging.", "tenure._storage.") and not import_hooks.is_importing(
-        sys._getframe()
-    )
+def is_the_tasks_doing(*other_packages: str) -> bool:
+    return not is_called_from(
+        "logging.", "tenure._storage.", *other_packages
+    ) and not import_hooks.is_importing(sys._getframe())
 
 
 def is_called_from(*packages: str) -> bool:

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, mem, process, ptr};
 
 use super::linking::{self, Replacements};
-use super::{CONNECTIONS, CONNECTIONS_OF_THREAD, DESCRIPTORS, Use, WATCHER};
+use super::{CONNECTIONS, CONNECTIONS_OF_THREAD, DESCRIPTORS, EFFECTS, Use, WATCHER};
 
 const HERE: usize = libc::AT_FDCWD as usize;
 
@@ -78,7 +78,8 @@ enum Target {
     Cut(usize, usize),
     /// An open folder's descriptor.
     Listed(usize),
-    Socket,
+    /// A socket's descriptor.
+    Socket(usize),
     None,
 }
 
@@ -121,13 +122,24 @@ impl Target {
                 Some((fs::read_link(link(file)).ok().filter(|_| is_shortened)?, Use::Destroy))
             }
             Self::Listed(folder) => Some((fs::read_link(link(folder)).ok()?, Use::List)),
-            Self::Socket => {
+            Self::Socket(socket) => {
+                EFFECTS.fetch_add((!is_of_a_pair(socket as c_int)).into(), Ordering::Relaxed);
                 CONNECTIONS.fetch_add(1, Ordering::Relaxed);
                 CONNECTIONS_OF_THREAD.set(CONNECTIONS_OF_THREAD.get() + 1);
                 None
             }
         }
     }
+}
+
+/// Two sockets with no names only join two threads, as in an event loop.
+fn is_of_a_pair(socket: c_int) -> bool {
+    [libc::getpeername, libc::getsockname].into_iter().all(|read_name| {
+        let mut length = 0;
+        // SAFETY: with no room for the name, the call only writes that name's length.
+        let status = unsafe { read_name(socket, ptr::null_mut(), &raw mut length) };
+        status == 0 && length as usize <= size_of::<libc::sa_family_t>()
+    })
 }
 
 /// For the C library's `syscall`, which is given the number of a system call and then its arguments.
@@ -208,6 +220,6 @@ replacements! {
     c"fdopendir" => |it| [Target::Listed(it[0])], 0;
     c"scandir" | c"scandir64" | c"ftw" | c"ftw64" | c"nftw" | c"nftw64" | c"glob" | c"glob64"
         => |it| [Target::Path(HERE, it[0], Use::List)], -1;
-    c"connect" | c"send" | c"sendto" | c"sendmsg" => |_| [Target::Socket], -1;
+    c"connect" | c"send" | c"sendto" | c"sendmsg" => |it| [Target::Socket(it[0])], -1;
     c"syscall" => |it| targets_of_system_call(it[0], &it[1..]), -1;
 }

@@ -64,7 +64,9 @@ static BEFORE_LOSS: OnceLock<Py<PyAny>> = OnceLock::new();
 const GIL_PATIENCE: Duration = Duration::from_secs(2);
 
 static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-static WRITES: AtomicU64 = AtomicU64::new(0);
+static EFFECTS: AtomicU64 = AtomicU64::new(0);
+static EFFECTS_BEFORE_TASK: AtomicU64 = AtomicU64::new(0);
+static EFFECTS_BEFORE_ITEM: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static CONNECTIONS_OF_THREAD: Cell<u64> = const { Cell::new(0) };
@@ -144,10 +146,29 @@ impl NativeFiles {
         if on_this_thread { CONNECTIONS_OF_THREAD.get() } else { CONNECTIONS.load(Ordering::Relaxed) }
     }
 
-    /// The count of connections, plus how often a library has removed a file or opened one only to write it.
+    /// Starts the watch, without which `has_had_effect` sees nothing.
     #[staticmethod]
-    fn count_effects() -> u64 {
-        CONNECTIONS.load(Ordering::Relaxed) + WRITES.load(Ordering::Relaxed)
+    fn watch_effects() {
+        drop(begin());
+    }
+
+    /// Effects so far are not those of the task that is about to start.
+    #[staticmethod]
+    pub fn begin_task() {
+        EFFECTS_BEFORE_TASK.store(EFFECTS.load(Ordering::Relaxed), Ordering::Relaxed);
+        Self::begin_item();
+    }
+
+    #[staticmethod]
+    fn begin_item() {
+        EFFECTS_BEFORE_ITEM.store(EFFECTS.load(Ordering::Relaxed), Ordering::Relaxed);
+    }
+
+    /// Whether a library has used a socket, removed a file or opened one only to write it, in this task or item.
+    #[staticmethod]
+    fn has_had_effect(in_any_item: bool) -> bool {
+        let before = if in_any_item { &EFFECTS_BEFORE_TASK } else { &EFFECTS_BEFORE_ITEM };
+        EFFECTS.load(Ordering::Relaxed) != before.load(Ordering::Relaxed)
     }
 
     /// Returns the links to `target` whose status has been asked for since the last call.
@@ -261,8 +282,10 @@ const DESCRIPTORS: &str = "/proc/self/fd";
 
 /// A library is about to use this path. Returns whether it may.
 fn allows(path: &Path, purpose: Use) -> bool {
-    if matches!(purpose, Use::Destroy | Use::Remove | Use::Add) && !path.starts_with("/dev") {
-        WRITES.fetch_add(1, Ordering::Relaxed);
+    if matches!(purpose, Use::Destroy | Use::Remove | Use::Add)
+        && (!path.starts_with("/dev") || path.starts_with("/dev/shm"))
+    {
+        EFFECTS.fetch_add(1, Ordering::Relaxed);
     }
     if let Some(listener) = BEFORE_LOSS.get() {
         let loss = WATCH.lock().coming_loss(path, purpose);

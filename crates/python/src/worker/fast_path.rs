@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
 
 use crate::disruption::has_cut_code_short;
+use crate::native_files::NativeFiles;
 use crate::signs::Signs;
 use crate::twister::Twister;
 
@@ -148,6 +149,7 @@ impl<'py> FastTask<'py> {
             return Ok(None);
         }
         self.assign(Stage::Start)?;
+        NativeFiles::begin_task();
         Ok(Some(self.path.function.bind(py).clone()))
     }
 

@@ -42,7 +42,10 @@ def _check_import(module: str) -> None:
     task = classes.running
     if task is None or not task.has_started or task.is_serving or _importers.get(module) == task.lineage:
         return
-    if not declarations.is_local(module) and (changed := leftovers.check() or draws.overruled_by(module)):
+    if declarations.is_local(module):
+        return
+    # An import cannot read the variables of the task's copy of the script.
+    if changed := leftovers.check(with_script=False) or draws.overruled_by(module):
         # Python may swallow an error from this place, so the refusal waits for an effect or the task's end.
         refusal.note_other(
             f"An earlier task has imported {module} without this one's {changed[0]}. Import it at the top of "
