@@ -26,10 +26,10 @@ That also ends the loop in which each attempt's child left a used worker for the
 Three things keep ordinary programs from meeting that error.
 
 - Most refusals that a fresh worker can mend come before the task's code starts. Nothing counts until then, and for a pool nothing counts until its initializer has run and its call is loaded.
-- An import, a log and `os.makedirs` of a folder that exists are no effects.
-- An import cannot raise where it finds that an earlier task has loaded its module with other settings. The task used to run to its end. It is now stopped just before its first effect, so a fresh worker can still run it.
+- An import, a log, a temporary file that the task removes and `os.makedirs` of a folder that exists are no effects.
+- An import cannot raise where it finds that an earlier task has loaded its module with other settings. The task used to run to its end. It is now interrupted just before its first effect or thread, so a fresh worker can still run it ([eddy-4](bugs/eddy-4-a-stop-before-an-effect-hangs.md)).
 
-The record names the task by its lineage, so the fast path has no flag to clear. The counts of native code are taken only on the slow path, so they may include an earlier task's, which can only lead to an error.
+The record names the task by its lineage, so the fast path has no flag to clear. The count of native effects is noted as each task or item starts. The sizes of open files are noted only on the slow path, so they may show an earlier task's write, which can only lead to an error.
 
 | Option | Outcome |
 |---|---|

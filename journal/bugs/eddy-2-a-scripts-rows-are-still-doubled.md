@@ -12,8 +12,12 @@ From reading, `NativeFiles.count_effects` does not call `begin`, so native calls
 
 ## Fix
 
-None yet.
+Every worker starts the watch of native calls before its first task's code.
 
 ## Test
 
-`of_a_lone_script_inserts_its_row_once`, which is expected to fail. Its control passes.
+`of_a_lone_script_inserts_its_row_once`, in `tests/state/test_refusals_and_effects.py`.
+
+## Cost
+
+A worker of a job with no modules now redirects its libraries' calls, as the others did already.

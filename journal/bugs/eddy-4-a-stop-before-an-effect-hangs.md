@@ -12,8 +12,15 @@ After `stop_before_effects`, the audit hook raises `StateError` at every effect,
 
 ## Fix
 
-None yet.
+The stop is a `KeyboardInterrupt`, which a loop that retries on `Exception` does not catch. It is raised only on the main thread, and only while the task has no other thread. It also comes before the task starts a thread.
+After four stops the task is left to go on. A task that was not stopped has its effect once, and raises `StateError` at its end.
+
+The reported programs are no longer refused at all: see [eddy-6](eddy-6-a-scratch-file-fails-a-seeded-task.md).
 
 ## Test
 
-`stopped_before_its_effect_ends`, which is expected to fail. Its control passes.
+`stopped_before_its_effect_ends` and `refused_at_an_import_ends_with_one_effect`, in `tests/state/test_refusals_and_effects.py`.
+
+## Cost
+
+A task that already has a thread at such an import, and then has an effect, raises. So does one that retries on every `BaseException`.

@@ -12,8 +12,14 @@ From reading, the count of native writes is taken only on the slow path, so it i
 
 ## Fix
 
-None yet.
+The fast path notes the count of native effects as each task starts, and a batch notes it as each item does.
+
+From reading, the sizes of files that stay open are still noted only on the slow path, as they were at 1ee611c8. So an earlier task's write to one of those can still cause the error.
 
 ## Test
 
-`an_earlier_tasks_commit_is_no_effect`, which is expected to fail. Its control passes.
+`an_earlier_tasks_commit_is_no_effect` and `an_earlier_items_commit_is_no_effect`, in `tests/state/test_refusals_and_effects.py`.
+
+## Cost
+
+Each item of a batch makes one more call.

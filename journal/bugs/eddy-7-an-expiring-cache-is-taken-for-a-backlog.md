@@ -12,8 +12,12 @@ The error says that the thread has not ended within 15 s. It is a regression of 
 
 ## Fix
 
-None yet.
+That part of the fix of [old-2](old-2-an-imports-thread-is-not-awaited.md) is undone. A cache or a window that drops old entries shrinks just as a backlog does, and may write a log as it does so. A false error at the end of a sound job is worse than the warning that old-2 gives.
 
 ## Test
 
-`a_cache_that_shrinks_is_no_backlog`, which is expected to fail. Its control passes.
+`a_cache_that_shrinks_is_no_backlog`, in `tests/attempts/test_an_imports_thread_that_expires_entries.py`.
+
+## Cost
+
+old-2 is as it was before that fix.

@@ -4,7 +4,10 @@ import textwrap
 
 import pytest
 
-OPEN_CASES = {"test_a_task_that_leaves_nothing_behind_may_set_a_variable_and_import[a child]": "eddy-6"}
+OPEN_CASES = {
+    "test_a_refused_task_has_its_effect_once[a descriptor]": "eddy-3",
+    "test_a_task_that_leaves_nothing_behind_may_set_a_variable_and_import[a child]": "eddy-6",
+}
 EXPECTED_ERRORS = {"test_a_task_that_leaves_nothing_behind_may_set_a_variable_and_import": "StateError"}
 
 START = """
@@ -63,6 +66,7 @@ def test_a_refused_task_of_a_lone_script_inserts_its_row_once(run, mention):
     [
         pytest.param("line.sendall(b'1')", id="an open socket"),
         pytest.param("(child := fork.Process(target=append)).start(); child.join()", id="a forked process"),
+        pytest.param("os.write(line.fileno(), b'1')", id="a descriptor"),
         pytest.param("append()", id="control"),
     ],
 )

@@ -76,7 +76,8 @@ def begin_item() -> None:
 
 def begin_when_checked(signs: Signs) -> None:
     """For calls between which only these signs are checked. The record is cleared only if they all hold."""
-    _call_last(signs, begin_item)
+    _call_last(signs, _of_call.clear)  # These two are `begin_item`, without a frame of Python's.
+    _call_last(signs, NativeFiles.begin_item)
 
 
 def note_look_ups(inputs: Signs, cache: object) -> None:
@@ -113,7 +114,8 @@ def stop_if_refused() -> None:
     have its effect after the task was handed back. Such a task goes on, and raises at its end.
     """
     global _stops_left
-    if _stops_left and threading.current_thread() is threading.main_thread() and not has_threads():
+    is_due = _stops_left and _started_task() is not None
+    if is_due and threading.current_thread() is threading.main_thread() and not has_threads():
         _stops_left -= 1
         raise KeyboardInterrupt("This worker has refused the task, and another is to run it.")
 
