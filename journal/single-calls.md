@@ -55,8 +55,12 @@ On 32 cores, a job of two million almost empty steps took 32.8, 35.7 and 32.5 s 
 - **In half of the runs, submitting the stress calls took 0.55 s in place of 0.1.** Their shock is a number of 64 bits, and one above 2^63 went through the pickler. That is mended in the caller.
 
 On 1,000 cores, the frozen machines' results were rebuilt only when the desks read them, which made a tail of 5 s. A loss already began the rebuilds that pending tasks carry, but these desks were submitted after the loss.
-A new task now begins them too. **That has no measured gain yet.** With 32 sleeping workers (`late_desks.py` in the same patch) the job took 12.58, 12.65 and 12.73 s with all the changes, and 12.51, 12.41 and 12.56 s without.
-The limit of that job is about 11.7 s, so it had no such tail to lose. Only a run at full size can show whether the change is worth keeping.
+
+**Having a new task begin them too was tried, and undone** (`patches/rebuild-what-a-new-task-carries.patch`). The owner cannot know which of its handles a task will read, and the rebuilds got the CPUs first.
+So a task that was given a catalogue of twelve lost results waited 12 to 14 s, where it had taken 2.3 s to read one and 0.003 s to read none ([stray-1](bugs/stray-1-a-task-waits-for-all-that-it-carries.md)). Calls that nobody needed also ran again, with their side effects.
+
+It probably did shorten the tail. On 1,000 real cores, with 20 ms steps and 6 frozen machines, the time from the last chain of half of the machines to the last desk was 1.2 s with all of that day's changes, against 5.3 s before them.
+That run does not separate this change from the others, and has not been repeated without it. With 32 sleeping workers (`late_desks.py` in `timeline.patch`) there was no such tail to lose: the job took 12.58, 12.65 and 12.73 s with all the changes, and 12.51, 12.41 and 12.56 s without, for a limit of about 11.7 s.
 
 ## A race in trees
 

@@ -56,13 +56,3 @@ fn a_submitter_hears_only_of_a_fetch_that_lasts() {
         script.check(|report| saw(report, "message: a fetch has lasted", reports..=reports));
     }
 }
-
-#[test]
-fn a_lost_result_is_rebuilt_as_soon_as_a_new_task_carries_it() {
-    for (carried, rebuilds) in [(&[][..], 0), (&[0], 1)] {
-        let carrier = submit(task_on(2, [sleep(5.0)], value(SMALL, &[])), &[], carried);
-        let steps = [made(), vec![sleep(20.0), carrier, get(1), release(0)]];
-        let script = Script::new(2, steps.concat()).at(5.0, crash(1, Plain));
-        script.check(|report| saw(report, "task: rebuilt", rebuilds..=rebuilds));
-    }
-}
