@@ -10,18 +10,18 @@ An actor whose call is refused as overtaken takes that to mean that it has outli
 
 ## Fix
 
-The calls that a retired actor leaves unstarted count as children of its life, as a task's do (`leave_children`). So the order to give up an ancestor reaches them, and they are withdrawn. A driver's actor has no ancestors, and an actor that is moving has not retired, so both are left as they were.
+The calls that a retired actor leaves unstarted count as children of its life, as a task's do (`leave_children`). So the order to give up an ancestor reaches them, and they are withdrawn. An actor that a driver or another actor has created has no ancestors, and one that is moving has not retired, so those are left as they were. The first version included an actor's actors, and `tenure.kill` of the creator then cancelled the calls of one that it had dropped in the last 50 ms.
 
 An actor that others have used stopped being its creator's child only while it was alive. It now stays so after it retires. Otherwise the loss of its creator's ancestor would cancel calls that it had made for those others.
 
 A first fix marked the actor's table when its life was given up. The runner has the life for only a moment after it retires, so the real case still gave 200 in seven runs of eight. That fix has been deleted.
 
-From reading, one corner changes for the worse. A shared actor retires with a call waiting, and then its owner's node is lost together with an ancestor's attempt. The call is an orphan of that attempt, so it is cancelled, where it used to run. The actor itself would have died with that node.
+From reading, two corners change for the worse. If the worker of the finished task that created an actor crashes while that actor is exiting, its waiting calls are cancelled, as they would have been a moment earlier. Or a shared actor retires with a call waiting, and then its owner's node is lost together with an ancestor's attempt. The call is an orphan of that attempt, so it is cancelled, where it used to run. The actor itself would have died with that node.
 
 ## Tests
 
-They are in `tests/ray_core/test_calls_of_finished_children.py`. `test_nor_does_an_actor_that_has_retired` and both cases of `test_a_retired_actors_call_ends_with_an_attempt_that_is_lost_with_its_node` gave 200 without the fix.
-Five more cases check that the call still runs if the actor was shared or no attempt is lost. They passed before the fix too.
+They are in `tests/ray_core/test_calls_of_finished_children.py`. `test_nor_does_an_actor_that_has_retired` and four cases with a lost node or a creator's retry gave 200 without the fix.
+Six more cases check that the call still runs if the actor was shared, or no attempt is lost. They passed before the fix too.
 
 ## Cost
 

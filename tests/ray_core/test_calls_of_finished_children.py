@@ -246,6 +246,47 @@ def test_a_retired_actors_call_ends_with_an_attempt_that_is_lost_with_its_node(c
     assert get(booked) == 100
 
 
+def test_a_retired_actors_call_outlasts_a_kill_of_the_actor_that_created_it(cluster, trace):
+    cluster.start(2, cpus=3)
+    total, amounts = start(Total), [gated.remote(trace, "amount", 100)]
+
+    class Manager:
+        def delegate(self):
+            await_exit(get(start(Poster).post.remote(total, amounts)))
+
+    get(total.reset.remote())
+    manager = start(Manager)
+    get(manager.delegate.remote())
+    tenure.kill(manager)
+    time.sleep(1)
+    trace.open("amount")
+    eventually(lambda: get(total.read.remote()) == 100, "the retired actor's call to run")
+
+
+@pytest.mark.parametrize("ending", [crash, lambda: fail("once")], ids=["crashes", "raises"])
+def test_a_retired_actors_call_does_not_run_among_those_of_its_creators_retry(cluster, trace, ending):
+    cluster.start(2, cpus=3)
+    total, amounts = start(Total), [gated.remote(trace, "amount", 100)]
+
+    @tenure.remote(retry_exceptions=True, max_retries=1)
+    def parent():
+        get(total.reset.remote())
+        if trace.note("begun") == 1:
+            await_exit(get(start(Poster).post.remote(total, amounts)))
+            time.sleep(2)
+            trace.note("ending")
+            ending()
+        get(post(total, amounts))
+        time.sleep(2)
+        return get(total.read.remote())
+
+    booked = parent.remote()
+    trace.wait_for("ending")
+    time.sleep(3)
+    trace.open("amount")
+    assert get(booked) == 100
+
+
 class Shelf:
     def put(self, things):
         self.things = things
