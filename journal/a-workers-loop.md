@@ -56,6 +56,7 @@ The first run of the parent was disturbed by the host. The shares are from `acce
 **Neither goal is met.** With 2 ms steps the share gains about 0.01. With 0.2 ms the gain is within the noise, although a step costs 18 µs less.
 
 The costs: an inner step's outcome can reach its node 50 ms late, and a worker can hold 2 MiB of the store that it never uses. A lone call takes neither path.
+Spare room at first kept real values out of a small store ([ring-1](bugs/ring-1-spare-room-fills-the-store.md)). It now counts against none, and is at most 1/128 of the store. The numbers on this page are from before that bound.
 
 Small programs were timed on two CPUs of the busy machine, in three alternating runs. Fifty chains of 40 steps with values of 100 KB took 103, 164 and 100 ms, against 191, 185 and 317 before.
 A lone call, a flood of empty calls, a flood of pairs and a chain of 10,000 empty steps showed no difference beyond the noise, which was twofold.

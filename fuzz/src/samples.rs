@@ -269,6 +269,8 @@ fn requests() -> Vec<Request> {
         Request::Define(template),
         Request::Submit(call, Caller::Task),
         Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
+        Request::CreateSpares { request: RequestId(3), size: EXTENT.len },
+        Request::InnerStepEnded { clock_us: 90 },
         Request::Done(Ending::Returned {
             outputs: vec![value],
             loaded_names: true,
@@ -295,6 +297,7 @@ fn replies() -> Vec<Reply> {
         }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
+        Reply::Spares(RequestId(3), vec![EXTENT]),
     ]
 }
 

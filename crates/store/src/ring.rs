@@ -167,6 +167,21 @@ mod tests {
     }
 
     #[test]
+    fn a_record_is_added_only_while_the_ring_is_open_for_its_own_urgency() {
+        for (open, closed) in [(Urgency::Awaited, Urgency::Unawaited), (Urgency::Unawaited, Urgency::Awaited)]
+        {
+            let [mut writer, mut reader] = both_ends();
+            reader.set_open(open, true);
+            assert!(!writer.add(closed, 0, b"refused"));
+            assert!(writer.add(open, 0, b"added"));
+            assert!(reader.is_open(open) && !reader.is_open(closed));
+            let mut bytes = Vec::new();
+            assert!(reader.take(0, &mut bytes).unwrap());
+            assert!(bytes == b"added" && reader.is_empty());
+        }
+    }
+
+    #[test]
     fn an_overwritten_ring_is_an_error() {
         for offset in [WRITTEN_AT, TAKEN_AT, DATA_AT + 8] {
             let [mut writer, mut reader] = both_ends();

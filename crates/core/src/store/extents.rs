@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::space::Space;
+use super::space::{Space, padded};
 use crate::context::Context;
-use crate::{CopyId, DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map};
+use crate::{CopyId, DISK_BASE, DISK_BYTES, DiskOp, Effect, Extent, Map, Set};
 
 const KEEP_MEMORY_WARM: Duration = Duration::from_secs(4);
 const KEEP_DISK_WARM: Duration = Duration::from_millis(400);
@@ -25,6 +25,9 @@ pub(super) struct Extents {
     shared: Map<u64, SmallVec<[CopyId; 2]>>,
     /// Those whose other pins have since ended.
     released: Vec<CopyId>,
+    /// Spare room that holds no value yet, and its size in all.
+    unfilled: Set<Extent>,
+    unfilled_bytes: u64,
 }
 
 impl Extents {
@@ -37,6 +40,8 @@ impl Extents {
             set_aside: Map::default(),
             shared: Map::default(),
             released: Vec::new(),
+            unfilled: Set::default(),
+            unfilled_bytes: 0,
         }
     }
 
@@ -46,6 +51,21 @@ impl Extents {
         self.pins.insert(extent.offset, 1);
         self.in_memory += 1;
         extent
+    }
+
+    /// The same, for a value that may never be written.
+    pub fn allocate_ahead(&mut self, len: u64) -> Extent {
+        let extent = self.allocate_memory(len);
+        self.unfilled.insert(extent);
+        self.unfilled_bytes += padded(len);
+        extent
+    }
+
+    /// If the extent was spare room, it no longer is.
+    pub fn end_spare(&mut self, extent: Extent) {
+        if self.unfilled.remove(&extent) {
+            self.unfilled_bytes -= padded(extent.len);
+        }
     }
 
     pub fn allocate_disk(&mut self, len: u64) -> Option<Extent> {
@@ -79,6 +99,7 @@ impl Extents {
         if extent.is_on_disk() {
             self.disk.free(extent);
         } else {
+            self.end_spare(extent);
             self.memory.free(extent);
             self.in_memory -= 1;
         }
@@ -151,6 +172,15 @@ impl Extents {
 
     pub fn memory_bytes(&self) -> u64 {
         self.memory.used_bytes()
+    }
+
+    pub fn unfilled_bytes(&self) -> u64 {
+        self.unfilled_bytes
+    }
+
+    /// What memory holds, apart from spare room.
+    pub fn needed_bytes(&self) -> u64 {
+        self.memory_bytes() - self.unfilled_bytes
     }
 
     /// See [`Space::stranded_bytes`].

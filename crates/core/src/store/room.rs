@@ -27,9 +27,10 @@ use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use crate::work::{STEPS_PER_POLL, take_steps};
 use crate::{CARRIED_BYTES, CopyId, Extent, OwnerId, ProcessId, RequestId, StoreFull, Time};
 
-/// A worker is given at most this much spare room at a time, and at most one part in so many of the budget.
+/// A worker is given at most this much spare room at a time.
 const SPARES_BYTES: u64 = 2 << 20;
-const SPARES_SHARE: u64 = 32;
+/// All workers together have at most one part in so many of the budget.
+const SPARES_SHARE: u64 = 128;
 
 const HOLD_BACK: Duration = Duration::from_millis(200);
 
@@ -247,15 +248,13 @@ impl Room {
         Ok(objects.extents.allocate_memory(size))
     }
 
-    /// Room that nobody needs yet. It evicts nothing, and leaves half of the budget free.
+    /// Room that nobody needs yet. It evicts nothing, and leaves half of the budget free. It cannot be taken back during
+    /// a step, so it counts against no applicant until it is filled, and may thus overdraw the budget by its share.
     pub fn admit_spares(&self, size: u64, objects: &mut ObjectTable) -> Vec<Extent> {
         let free_bytes = (self.budget / 2).saturating_sub(objects.extents.memory_bytes());
-        let bytes = if self.line.is_empty() {
-            free_bytes.min(self.budget / SPARES_SHARE).min(SPARES_BYTES)
-        } else {
-            0
-        };
-        (0..bytes / size.max(CARRIED_BYTES)).map(|_| objects.extents.allocate_memory(size)).collect()
+        let share = (self.budget / SPARES_SHARE).saturating_sub(objects.extents.unfilled_bytes());
+        let bytes = if self.line.is_empty() { free_bytes.min(share).min(SPARES_BYTES) } else { 0 };
+        (0..bytes / size.max(CARRIED_BYTES)).map(|_| objects.extents.allocate_ahead(size)).collect()
     }
 
     /// Makes room by dropping restored and cached copies only, unless others are waiting. Returns whether it has.
@@ -264,7 +263,7 @@ impl Room {
     }
 
     pub fn is_overdrawn(&self, objects: &ObjectTable) -> bool {
-        objects.extents.memory_bytes() > self.budget
+        objects.extents.needed_bytes() > self.budget
     }
 
     fn move_to_front(&mut self, place: usize) {
@@ -325,7 +324,7 @@ impl Room {
     /// their pages cannot be given back. They do not while the disk is full, or they would turn it away.
     fn bytes_with(&self, size: u64, objects: &ObjectTable, now: Time) -> u64 {
         let stranded = if objects.is_disk_full(now) { 0 } else { objects.extents.stranded_bytes(size) };
-        objects.extents.memory_bytes() + padded(size) + stranded.saturating_sub(self.margin())
+        objects.extents.needed_bytes() + padded(size) + stranded.saturating_sub(self.margin())
     }
 
     fn holds_back(&self, since: Time, now: Time) -> bool {
@@ -354,7 +353,7 @@ impl Room {
     }
 
     fn has_margin(&self, objects: &ObjectTable) -> bool {
-        objects.extents.memory_bytes() <= self.budget + self.margin()
+        objects.extents.needed_bytes() <= self.budget + self.margin()
     }
 
     pub fn full(&self, size: u64, objects: &ObjectTable) -> StoreFull {

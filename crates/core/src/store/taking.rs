@@ -11,7 +11,7 @@ impl Store {
     pub fn take_copy(&mut self, purpose: CopyPurpose, location: &Location, cx: &mut Context) {
         let Location { copy, job, size, .. } = *location;
         let has_room = match purpose {
-            CopyPurpose::Replica => self.objects.extents.memory_bytes() + size <= self.room.budget / 4 * 3,
+            CopyPurpose::Replica => self.objects.extents.needed_bytes() + size <= self.room.budget / 4 * 3,
             CopyPurpose::Mirror if !self.shares.admit_mirror(copy, size) => false,
             // A result waits for this copy, and another node may be quicker.
             CopyPurpose::Second if self.room.is_held_up(&self.objects, cx.now) => self.has(copy),
