@@ -30,6 +30,7 @@ It replaces searches in a B-tree, which are not counted as table uses, with one 
 | **The bytes wait outside the table of copies** | A second reader lists them, exactly as if their download had just ended. No other part knows that they exist. |
 
 A reader that is still at work after a second lists them too, so the input of a long task still outlives its source. The cost is that a small value which was read once, and briefly, is rebuilt if its source dies.
+That rebuild may differ ([stray-2](bugs/stray-2-a-value-that-was-read-once-is-lost.md)), so a location now says whether the owner knows its value to be unrepeatable, and such a download is listed at once.
 A `wait` that fetches, and a read that has timed out, list theirs at once. Otherwise a read that was polled over a slow link would never succeed.
 The first version listed the bytes only after the store had said that they were absent. The simulator failed 12 of 300 plain seeds at once, since a caller relies on that answer.
 

@@ -190,6 +190,7 @@ fn messages() -> Vec<Message> {
         size: 9,
         sources: vec![NODE; 3].into(),
         hops: 1,
+        is_unrepeatable: true,
         renames: [(RESULT, COPY.result)].into_iter().collect(),
     };
     let output = Output {

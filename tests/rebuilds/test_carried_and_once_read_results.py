@@ -12,7 +12,6 @@ from support.tasks import digest, digest_of, finish, get, make, noise
 
 OPEN_CASES = {
     "test_value_that_another_node_has_read_outlives_its_maker[8000-True]": "stray-2",
-    "test_value_that_another_node_has_read_outlives_its_maker[8000-False]": "stray-2",
 }
 
 PARTS = 6

@@ -2,7 +2,8 @@
 //!
 //! A listed copy costs its owner a `Copied` and a `Free`, and most small values are read once. So the bytes wait here. If
 //! anything else wants them, or their reader is still at work after [`KEPT_FOR`], they become a cached copy, as if their
-//! download had just ended. Otherwise they are dropped.
+//! download had just ended. Otherwise they are dropped. A value that its owner knows to be
+//! [unrepeatable](crate::Location::is_unrepeatable) never waits here, since a reader's copy may be the one that saves it.
 //!
 //! Invariant: an entry is not a copy. No owner, audit or upload knows of it, so it never counts as a source or a second copy.
 

@@ -69,6 +69,8 @@ pub struct Location {
     /// The most unfinished copies that the bytes may pass through. So many of the first sources are *relays*, which
     /// are still downloading it, up to [`Self::MOST_RELAYS`].
     pub hops: u8,
+    /// No rebuild is sure to give this value again, so a reader keeps its download as a copy, however small.
+    pub is_unrepeatable: bool,
     pub renames: Renames,
 }
 
@@ -77,7 +79,7 @@ impl Location {
     pub const MOST_RELAYS: usize = 4;
 
     pub fn new(copy: CopyId, size: u64, job: JobId, sources: SmallVec<[NodeId; 2]>) -> Self {
-        Self { copy, size, job, sources, hops: 0, renames: Renames::default() }
+        Self { copy, size, job, sources, hops: 0, is_unrepeatable: false, renames: Renames::default() }
     }
 
     /// How a process reads the value, once this node has it there.

@@ -64,6 +64,28 @@ fn the_first_seeds_keep_every_promise_with_stretches() {
     }
 }
 
+/// The other seeds of the 200 have a small cluster's timing in any case.
+fn at_a_small_clusters_timing(plans: fn(u64) -> Plan) -> impl Iterator<Item = Plan> {
+    let large = (0..200).map(plans).filter(|plan| plan.pace.are_runners_many);
+    large.map(|plan| Plan { pace: Pace { are_runners_many: false, ..plan.pace }, ..plan })
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_with_stretches_at_a_small_clusters_timing() {
+    let plans = [Plan::with_stretches, Plan::with_beats].into_iter().flat_map(at_a_small_clusters_timing);
+    plans.for_each(|plan| drop(passes(&plan)));
+}
+
+/// These amounts raise a driver's budget for recipes by a little, or by all that its calls have earned.
+#[test]
+fn seeds_keep_every_promise_with_memory_to_spare() {
+    for seed in 0..120 {
+        let mut plan = [Plan::from_seed, Plan::with_doubts, Plan::with_stretches][seed as usize % 3](seed);
+        plan.pace.available_memory_bytes = [16 << 10, 128 << 10, 16 << 20][seed as usize / 3 % 3];
+        passes(&plan);
+    }
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise_with_a_beat_on_the_links() {
     let reports: Vec<_> = (0..200).chain([721]).map(|seed| passes(&Plan::with_beats(seed))).collect();

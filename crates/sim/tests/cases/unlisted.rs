@@ -1,9 +1,9 @@
-//! What a task with a small input on another node costs that input's owner, and when a lost input is made again.
+//! What a task with a small input on another node costs that input's owner, and when that input outlives its source.
 
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::Step;
+use tenure_sim::plan::{Nature, Step, Task};
 
 use crate::script::*;
 
@@ -44,6 +44,18 @@ fn only_the_input_of_a_long_task_outlives_its_source() {
         Script::new(2, steps.concat()).at(10.0, crash(1, Plain)).check(|report| {
             saw(report, "task: rebuilt", rebuilds..=rebuilds);
             saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn an_input_that_no_rebuild_would_repeat_is_listed_at_its_first_reading() {
+    let unverified = Task { nature: Nature::Random, verify: false, ..task_on(1, [], value(STATE, &[])) };
+    for source in [submit(unverified, &[], &[]), put(STATE, &[])] {
+        let steps = [vec![source, finish(0)], reader(1, []), vec![sleep(20.0), get(0)]];
+        Script::new(2, steps.concat()).at(10.0, crash(1, Plain)).check(|report| {
+            saw(report, "message: copied", 1..);
+            saw(report, "task: rebuilt", ..1);
         });
     }
 }

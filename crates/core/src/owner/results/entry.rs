@@ -240,6 +240,11 @@ impl Entry {
         self.is_unverified && self.output.is_some()
     }
 
+    /// Whether it is known that no rebuild is sure to give this value. A doubted result has its second copy for that.
+    pub fn is_unrepeatable(&self) -> bool {
+        self.may_change() || self.stored().is_some_and(|stored| stored.is_irreplaceable)
+    }
+
     /// Whether it is doubted, and is held or may be wanted by something that has no precaution of its own.
     pub fn needs_precaution(&self) -> bool {
         self.is_doubted

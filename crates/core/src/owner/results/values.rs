@@ -110,7 +110,7 @@ impl Results {
         let copy = CopyId { result: self.owner.result(seq), checksum: stored.checksum };
         let location = Location::new(copy, stored.size, self.job, sources);
         entry.is_seen = true;
-        Some(Location { renames: entry.renames(), ..location })
+        Some(Location { renames: entry.renames(), is_unrepeatable: entry.is_unrepeatable(), ..location })
     }
 
     pub fn location(&mut self, seq: Seq, cx: &mut Context) -> Option<Location> {
@@ -128,7 +128,8 @@ impl Results {
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
         let location = Location::new(self.copy(seq, stored.checksum), stored.size, self.job, sources);
-        Some(Location { renames: self.get(seq)?.renames(), ..location })
+        let entry = self.get(seq)?;
+        Some(Location { renames: entry.renames(), is_unrepeatable: entry.is_unrepeatable(), ..location })
     }
 
     /// A location names only a few of a popular value's copies. This adds one in the reader's site, if there is any.
