@@ -40,6 +40,8 @@ struct Placed {
 pub(crate) struct Lane {
     /// That of its first attempt. All of them have the same needs.
     pub template: Arc<Template>,
+    /// If it began with a stretch, the function of that stretch's last step. Otherwise that of its template.
+    pub placed_as: FunctionId,
     /// Those of the first attempt that has not returned, since that is the one that a recall would move.
     pub constraints: Option<Arc<Constraints>>,
     pub footprint: Option<Footprint>,
@@ -161,6 +163,7 @@ impl Lanes {
             id,
             Lane {
                 template,
+                placed_as: function,
                 constraints: None,
                 footprint: None,
                 ran_us: 0,
