@@ -82,6 +82,33 @@ on time meanwhile, and the sound nodes now said so too seldom. Among more than 1
 **What it costs in a large fleet.** A node's death undoes up to 2 s of a chain, where it undid about 0.5 s. Progress is shown up to 650 ms late, where it was 300 ms.
 A node that stalls just before its next request is due is suspected after a stall of 0.7 s, where that took 0.9 s. Those three follow from the constants, and were not measured.
 
+## Chains that were sent again and again
+
+On 1,000 real cores with 2 ms steps, fce613fe fell from 250,000 calls a second to about 50,000, some 5 s after six machines were killed, and stayed there.
+Its driver sent up to 108 MB/s, where it had sent 20, and the cores were 74% idle. The first guess was that a lagging owner recalls work while it has plenty that is ready.
+**That was wrong.** In the model an owner that lagged, with no fault, sent each step once, and during the collapse its ready queue was empty.
+
+**The cause was a wrong estimate.** A stretch is placed by the lanes' time of its *last* step's function, but its time was recorded under its *first* step's. The main job's chains begin with
+another function than `step`, so whole chains never changed the figure for `step`. After a loss, steps run again singly. They set it to 2 ms, where a chain takes 55, and nothing set it back.
+[Packing](a-beat-on-each-link.md) then gave a node some 40 chains at once while two thirds of the nodes had none. The chains were recalled for the idle CPUs, and packed again.
+
+Two rules end it. A lane's time is recorded under both functions. And for each lane that comes back, one placement is not packed, so a wrong estimate cannot keep recalled work from the idle CPUs.
+
+The model's owner can now fall behind (`VISIT_NS`), and its nodes can be killed (`KILL_AT`). With `NODES=300 CALLS=600000 VISIT_NS=250 CALLS_PER_MS=50 KILL_AT=150000 LINK_MB_S=1000 RECIPE_MIB=4096`:
+
+| After 592,000 calls | Steps sent | Recalls | Calls pending |
+|---|---|---|---|
+| Before | 2,141,312 | 3,563 | 67,798 |
+| Nothing that comes back is packed | 776,300 | 2,562 | 12,713 |
+| Times under both functions | 602,487 | 573 | 6,611 |
+| **Both (kept)** | **601,938** | **693** | **6,481** |
+
+On 1,000 nodes at 160,000 calls a second, 1,918,400 calls had been sent as 4,736,449 steps with 478,733 pending. Now they are 1,922,465 with 40,387 pending.
+`chains_are_not_sent_again_and_again_after_a_loss` shows the first rule, and `a_lane_that_comes_back_goes_to_an_idle_node` the second.
+
+**What it costs.** In six cases with an owner that takes no time, the chains' phase changed by less than 1%, and the stress phase by between -5% and +7%.
+In seven with a loss, and an owner too slow for its caller from the start, the old code did not collapse, and the chains now took between 3% less and 8% more. The cause of that was not found.
+
 ## What stands in the way
 
 - **A lease needs an answer twice a second.** In the long job 22,700 of the 81,000 batches are still leases and loads. A runner could send a word with no answer at 400 ms, and ask at 800 ms, which would save about a tenth of all batches.
