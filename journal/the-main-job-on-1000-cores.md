@@ -49,3 +49,11 @@ An earlier run with 2 ms steps took 77.1 s, with the same answer. Its recording 
 - **The desks take 5 s with 2 ms steps.** A borrowed state costs the loop about 20 µs, and the machines send 3.5 GB a second.
 - **The frozen machines' results were rebuilt only when the desks asked for them,** 35 s after the fault. That made the tail of 5 s with 20 ms steps.
 - The last chains were as long as the others and did not wait, so neither cause of the first table's tail showed.
+
+## A collapse that only real machines showed
+
+fce613fe had all the changes, each of which had gained in the model. With 20 ms steps it took 66.8 s, which is a share of 0.806. **With 2 ms steps it took 82.2 s, and so had gained nothing.** Both answers were right.
+
+For 15 s the driver submitted 130,000 to 165,000 calls a second, and then about 50,000. Its loop took 0.97 cores, and it sent 73 MB a second where it had sent 16. The stress phase had fallen from 21 s to 6.5 s, and the desks no longer showed, but the chains took 74 s in place of 57. A second run had a profiler on the driver, and had not collapsed when it was ended after about 40 s.
+
+[Whole chains were packed onto one node, recalled and packed again](stretches-stay-whole.md). The next question was whether 998677e2 ends that, and whether the fleet's checks still hold through silent losses.
