@@ -10,12 +10,10 @@ A tester of the fixes to caches showed it. A task gave 1 where a plain loop give
 
 ## Fix
 
-A class that names itself is unpacked like one that names another. The call then raises, and says to pass the value itself, as it does for any stored value whose global has been replaced.
+None. [One try](../patches/a-class-that-names-itself.patch) left such a class unpacked, like one that names another, so that the call raised. It was undone, since it gave a worse wrong answer. A class that counts its instances, used by a parent task and its children, then gave 2 for 3 where it had raised `StateError`. `a_chain_that_starts_from_an_instance_keeps_its_count_in_a_class` showed that in the full CI. The try also doubled the time of a small task that returns such an instance.
+
+A class that names another is unpacked in the same way, and has that bug today, as [counts-1](counts-1-a-class-that-names-another.md).
 
 ## Tests
 
-`test_15_` in `test_what_fills_leave_wrong.py`.
-
-## Cost
-
-A task that returns an instance of such a class of the script takes about twice as long, if it does nothing else: 950 to 1,170 µs for 490 to 590.
+`test_15_` in `test_what_fills_leave_wrong.py`, which is expected to fail.

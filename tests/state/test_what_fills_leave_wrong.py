@@ -151,4 +151,5 @@ def test_15_a_results_method_uses_its_own_class_as_the_script_has_defined_it_aga
 OPEN_CASES = {
     "test_13_a_count_that_names_a_file_finds_no_other_tasks_entry[trigger]": "hedge-13",
     "test_14_each_result_in_a_scripts_cache_is_compared[trigger]": "hedge-14",
+    "test_15_a_results_method_uses_its_own_class_as_the_script_has_defined_it_again[trigger]": "hedge-15",
 }
