@@ -71,6 +71,7 @@ would isolate an innocent task. That case then lost four nodes in each of 3,000 
   times in 4.3 s and then never again, and an innocent task failed. A burst now has to pause for the hold, and resume after it.
 - **Waiting for calm is weak evidence after a storm.** In one of 25,000 seeds, four crashes in 16 s all hit one task, and 30 s of
   calm then made that look decisive. If other nodes have failed too, a slow task now gets another attempt instead.
+  So does any task, if they failed since its last strike but one and have stopped ([seed 3945](bugs/seed-3945-calm-after-a-storm.md)).
 - **A node that could not be cleared was closed again at once**, for the next suspect. The task that it was waiting for needed a
   child to run there, so nothing ever did. The node now stays open for as long as it was closed.
 

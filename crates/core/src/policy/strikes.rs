@@ -247,8 +247,9 @@ impl Strikes {
                 self.all.iter().for_each(|strike| outages.explain(strike.outage));
                 return Some(Ruling::Fail(self.nodes()));
             }
-            // A calm that follows a storm says little, so a slow task that was struck in one gets another attempt.
-            let may_become_decisive = (other_outages == 0.0 || is_sudden)
+            // A calm that follows a storm says little, so a task that was struck in one gets another attempt.
+            let may_become_decisive = (other_outages == 0.0
+                || (is_sudden && !self.has_storm_ended(outages, now)))
                 && now - last < LONGEST_HOLD
                 && is_decisive(last + LONGEST_HOLD);
             // A hold shows whether nodes fail without the task only while some node is up.
@@ -295,6 +296,14 @@ impl Strikes {
         let ran: Duration = self.all.iter().rev().take(FEWEST_ISOLATED).map(Strike::length).sum();
         let first = (3 * ran).clamp(*FIRST_HOLD.start(), *FIRST_HOLD.end());
         (first * (1 << (self.all.len() + 1 - FEWEST))).min(LONGEST_HOLD)
+    }
+
+    /// Whether nodes went on failing without the task after its last strike but one, and have now stopped.
+    fn has_storm_ended(&self, outages: &Outages, now: Time) -> bool {
+        let before_hold = self.all[self.all.len() - 2].outage;
+        let mut since = outages.latest_first().take_while(|&(id, _)| id > before_hold);
+        let latest = since.find(|&(id, _)| self.is_background(id, &self.all, outages));
+        latest.is_some_and(|(_, outage)| now - outage.at >= self.shortest_hold())
     }
 
     fn count_other_outages(&self, outages: &Outages) -> f64 {

@@ -416,6 +416,21 @@ fn a_task_outlasts_four_crashes_that_each_come_just_as_it_starts() {
     passes(&crashes.fold(script, |it, at| it.at(at, crash(1, Manner::Plain))).0);
 }
 
+/// The crash at 7.5 s comes while the task is held back. The minute of calm after the last one is no evidence against it.
+#[test]
+fn a_task_outlasts_four_such_crashes_if_another_came_while_it_was_held_back() {
+    let script = Script::new(1, run_all([innocent(10.0)]));
+    let script =
+        [3.5, 4.7, 5.9, 7.5, 11.9].into_iter().fold(script, |it, at| it.at(at, crash(1, Manner::Plain)));
+    script.check(|report| saw(report, "error", 0..=0));
+}
+
+#[test]
+fn a_poison_task_costs_one_more_node_at_most_for_such_a_crash() {
+    let script = Script::new(1, run_all([poison(0.1, BRIEF_CRASH)])).at(7.5, crash(1, Manner::Plain));
+    script.check(|report| failed_after(report, 4..=5));
+}
+
 #[test]
 fn a_task_outlasts_a_machine_that_crashes_four_times_just_after_it_has_booted() {
     let slow_crash =
