@@ -57,3 +57,5 @@ fce613fe had all the changes, each of which had gained in the model. With 20 ms 
 For 15 s the driver submitted 130,000 to 165,000 calls a second, and then about 50,000. Its loop took 0.97 cores, and it sent 73 MB a second where it had sent 16. The stress phase had fallen from 21 s to 6.5 s, and the desks no longer showed, but the chains took 74 s in place of 57. A second run had a profiler on the driver, and had not collapsed when it was ended after about 40 s.
 
 [Whole chains were packed onto one node, recalled and packed again](stretches-stay-whole.md). The next question was whether 998677e2 ends that, and whether the fleet's checks still hold through silent losses.
+
+On the next cluster the host took up to 4.6 of the driver's 8 cores, and far fewer during the runs of the old build. So one more cluster had to show what the new build does with a driver that is not disturbed. It had three machines for the driver, and the one that lost least in a short test was used.
