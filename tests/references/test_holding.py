@@ -293,6 +293,7 @@ def test_a_finished_tasks_globals_do_not_hold_a_value_during_the_workers_next_ta
 
         @tenure.remote
         def price():
+            import gc; gc.collect()  # Otherwise a collection of young objects may happen to free the cycle.
             return total()
 
         @tenure.remote

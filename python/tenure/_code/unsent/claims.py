@@ -6,9 +6,10 @@ ends with its process, and leaves nothing on the disk. If it cannot be made, oth
 
 import contextlib
 import fcntl
-import hashlib
 import os
 import struct
+
+from tenure._native import checksum
 
 _MOST_CLAIMS = 1000
 """The kernel looks through all the locks of a file for each new one."""
@@ -35,7 +36,7 @@ class Claims:
 
     def _lock(self, command: int, kind: int, path: str | None) -> int:
         """No path means all of them. Returns the kind of lock that the kernel answers with."""
-        span = (0, 0) if path is None else (int.from_bytes(hashlib.sha256(os.fsencode(path)).digest()[:7]), 1)
+        span = (0, 0) if path is None else (int(checksum(os.fsencode(path))[:14], 16), 1)
         with contextlib.suppress(OSError):
             if self._folder < 0:
                 self._folder = os.open("/", os.O_RDONLY)
