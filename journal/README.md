@@ -8,6 +8,7 @@ A page describes the code as it was when the page was written, and [the manual](
 | Page | Decision or finding |
 |---|---|
 | [progress](progress.md) | Where the project stands: what is fixed, what is open, and every check. |
+| [progress-after-0.3-first-stage](progress-after-0.3-first-stage.md) | The first stage of fixes after 0.3.0, with what it left of each issue. |
 | [progress-to-0.3](progress-to-0.3.md) | Where 0.3.0 stood, with each goal beside its figure. |
 | [second-reading-of-the-fixes](second-reading-of-the-fixes.md) | A verdict on each check that the fixes after 0.3.0 changed. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |

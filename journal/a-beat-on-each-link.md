@@ -72,4 +72,4 @@ In the first 200 seeds, 1,179 attempts, 42,871 reports and 14,109 pieces of news
 
 - Together with whole stretches, 20 ms steps take 91,742 batches, or 0.27 for a call, where the goal is 0.25. The chains have 19,000 renewals of leases, each with an answer, and the stress phase has 20,500 batches for 12,300 calls.
 - One batch costs the links' threads what it did. About two fifths of that is sleeping and waking, so a batch costs more as batches become rarer: 21 µs at 44,000 a second, and 85 at 4,500.
-- No real fleet has run under a beat yet, so the gain in time is an estimate from counts.
+- These gains are counts from the model. [The real fleet](the-main-job-on-1000-cores.md) ran only with all the changes together.

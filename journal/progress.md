@@ -1,84 +1,82 @@
 # Progress
 
-This is the state after the first of the four stages that follow 1acf5991. Kinds and verdicts are model-labelled. [The previous page](progress-to-0.3.md) has the state of 0.3.0.
+This is the state after the second of the four stages that follow 1acf5991, which was for speed. Kinds and verdicts are model-labelled. [The first stage's page](progress-after-0.3-first-stage.md) has what it fixed, and what it left of each issue.
 
-**Most of the "First" lists of issues 97 to 103 are fixed, and no issue is resolved.** The fixes caused 35 regressions that testers found, and some of those are still open.
+**The first stage was refused, so its work lands with this one.** Its CI had passed here, with 14,955 cases, and one test then failed by chance. That was a real bug, [sequel-1](bugs/sequel-1-a-name-of-two-launches.md). No issue is resolved.
 
-| Kind | Rows at 1acf5991 | Rows now | Now with no test |
+| Kind | Rows after the first stage | Rows now | Now with no test |
 |---|---|---|---|
-| Lost data | 4, and about 45 with the new finds | 14 | 3 |
-| Wrong answers | 13, and about 65 with the new finds | 27 | 2 |
-| Security | 2 | 3 | 2 |
-| Crashes and hangs | 10 | 11 | 8 |
-| Errors in a sound program | 68 | 91 | 22 |
-| Waits and leaks | 80 | 86 | 32 |
-
-## Each issue
-
-| Issue | Fixed | Left of its "First" list |
-|---|---|---|
-| 97 | squeeze-1 to 4 and 7 to 11, known-60, strain-1, 5 and 10 | squeeze-5 and strain-12 are narrowed. known-47 and platform-81 were not tried. Only actors' calls got a bound in bytes, so results, cancels and starts still wait behind a backlog. |
-| 98 | witness-1 to 7, 9 and 11, seams-1, 2 and 9, check-82, core-82, 91, 93 and 94, ledger-53, Q8, old-9, and six of the tape finds | An ordinary attempt that has only lost may still publish, since refusing that lost a file (throttle-1). A task's subprocess publishes without asking. |
-| 99 | seams-3 to 8 and 10, brink-1, 2, 3 and 7, witness-8 and 10, twins-52, core-83, and the worker's half of twins-51 | Nothing is left of that list. One path to a ready result covers only tasks and twins. |
-| 100 | pricer-1, 2, 4, 5, 7, 9 to 13, 15, 17 and 18, stacks-1 to 4, 7, 8, 12 and 14, the serializers, old-3 and old-12 | **Rule 3 [was undone](what-a-fill-does.md#streams-for-fills-were-undone), so pricer-3 is open.** pricer-6, pricer-8 and plugs-15 are narrowed. CI runs eight files on the older libraries. The fork oracle ran 2,000 calls with caches, and not 20,000. |
-| 101 | dawn-1 to 7, 9 to 12 and 14 to 21, old-1, stacks-6, and the SQLite cases of nights-51 | dawn-8, dawn-13, old-2 and nights-54 are narrowed. morrow-2's fix gave back a part of dawn-15 and dawn-19. |
-| 102 | plugs-1, 2, 4 to 14 and 17 to 19, reports-6 and 8 to 10, squeeze-6 and 12, ledger-41, ray-83 | pools-1 still repeats a refused task that has written a file. ray-81 is narrowed. Short items beside a fitted forest are 37 times slower (pools-3). |
-| 103 | keeper-1 to 15 and 17 to 19, stacks-5 and 13, old-22 | known-43, secret-1 and a part of old-17 are open. A dead node's last seconds are unbilled with no notice (bills-1). Only one of six seeds of the extended load was clean: seven short jobs were billed too much, which was not traced. |
-| 105 | [The preloading failure](bugs/preload-1-bytecode-counts-as-a-changed-input.md) was a bug in the product. All the finds' tests are in. [The simulator goes on after a late check](the-simulator-goes-on.md), mixes plans and counts its excuses. | The "Then" list was hardly begun. Several old rows have no page in `bugs/`, and the `lengthy` tests were not run. |
-
-## The testers
-
-Three testers of 1acf5991 found 33 bugs: strain-1 to 12 at the limits, tape-1 to 11 in clients under faults, and steward-1 to 10 in the operator's tools. One of those, strain-11, was a regression of that same day. The recorded load had 186 faults, and showed no wrong value.
-
-Four testers then tried the fixes, and each found regressions within half an hour.
-
-| Fixes | Regressions | Still open |
-|---|---|---|
-| Saved runs and exits | morrow-1 to 8 | Half of morrow-5, morrow-8, and a part of morrow-2 |
-| Pools and queues | ripple-1 to 11 | ripple-8. Mending the others left calm-1, and undid tape-5's fix. |
-| Caches | hedge-1 to 10 | **hedge-4, which is a wrong answer,** hedge-5 and hedge-10 |
-| Links, memory and attempts | throttle-1 to 6 | A part of throttle-3, and throttle-4 to 6 |
-
-twins-55 and pools-3 also come from this stage's fixes.
-
-**These have had no tester:** hand-over, the operator's tools, submitted jobs, the end of many workers, pre-empted time, and every fix of a regression. Many new tests of the fixers were not seen to fail without their fix. The tests of the finds were.
-
-[A second reader](second-reading-of-the-fixes.md) went through the changed checks, and did not accept five. Three were then narrowed, and two are listed as gaps. The testers of saved runs and of pools read those parts' changed tests. `imap_raises_if_a_variable_changes_that_only_its_unread_objects_use` was replaced by a stricter test that wants the right value. One case of `test_one_process.py` lost its remedy after that reading, because it now passes without one.
-
-## Seeds
-
-Plain seeds 0 to 3,999 pass. Near the end of the stage, 8 of 5,000 new seeds with `--twins` failed, and so did 8 of 2,000 with `--mixed`. Seeds 837, 849, 880 and 1027 with `--actors` and 679 with `--fallbacks` failed too. Most are untraced. Seed 1027 breaks `CallsOfLaterAttempts`, so it should be traced first. Those runs came before the oracle was last narrowed.
+| Lost data | 14 | 13 | 4 |
+| Wrong answers | 27 | 27 | 2 |
+| Security | 3 | 3 | 2 |
+| Crashes and hangs | 11 | 12 | 8 |
+| Errors in a sound program | 91 | 98 | 25 |
+| Waits and leaks | 86 | 89 | 32 |
 
 ## Speed
 
-These are three alternating runs of 1acf5991 and 8c4be69f on 32 cores, with `acceptance/bench.py` and `acceptance/share.py`. The host was busy during the first run of 1acf5991, and somewhat during the next three runs. 113c2480 was not timed.
+[The main job on 1,000 cores](the-main-job-on-1000-cores.md) has both tables, every run, each change's own gain, and what stands in the way. The clusters differed in speed and in how much their hosts took, so those runs compare only roughly.
 
-| | 1acf5991 | 8c4be69f |
-|---|---|---|
-| The main job's share of its limit, by `share.py` | 0.542, 0.802, 0.856 | 0.818, 0.861, 0.863 |
-| Thousands of empty tasks a second | 104, 133, 127 | 148, 150, 149 |
-| A lone call's median, in µs | 210, 131, 124 | 139, 144, 138 |
+| Issue 104's goal | Before | Now | Goal |
+|---|---|---|---|
+| Full size, 2 ms steps: thousands of calls a second | 59, 66, 71 | 69, 85, 93 | 200. Missed |
+| Full size, 20 ms steps, a twentieth silent: the share | 0.72 | 0.75, 0.79 | 0.9. Missed |
+| Reads and writes for a call, in the model: 2 ms; 20 ms | 0.40; 0.82 | 0.088; 0.27, before the cheaper single call | 0.10; 0.25. The first is met. |
+| 32 cores: the share with 2 ms; with 0.2 ms | 0.866; 0.467 | 0.884; 0.520 | 0.94; 0.65. Missed |
+| A lone call, in µs | 143 | 143 | Met |
+| A small job's slowest 1% beside a full fleet | 0.32 s | Not measured in that scene | Unknown |
 
-A task that submits itself again took 173 to 412 µs on a busy machine, against 90 to 122. [One cause](bugs/pools-4-the-spill-file-counts-as-a-tasks.md) had been mended by then, and the rest is untraced. The changelog has the other costs.
+The last three rows' "before" is 1acf5991, and the others' is 1ee611c8. The only pair of 20 ms runs on one cluster had the new build slower, at 85 s against 80, while the host took 3.2 of its driver's cores.
+
+These are three alternating runs on 32 cores, with `share.py` and `bench.py`. Each pair of columns had its own machine.
+
+| | 1acf5991 | cd064372 | 113c2480 | cd064372 |
+|---|---|---|---|---|
+| The share with 2 ms steps | 0.819, 0.866, 0.867 | 0.886, 0.877, 0.884 | 0.824, 0.838, 0.837 | 0.877, 0.881, 0.892 |
+| With 0.2 ms steps | 0.464, 0.467, 0.467 | 0.511, 0.520, 0.526 | 0.526, 0.517, 0.528 | 0.513, 0.525, 0.530 |
+| Thousands of empty tasks a second | 117, 144, 127 | 204, 235, 254 | 303, 333, 288 | 239, 229, 243 |
+| A lone call's median, in µs | 143, 132, 155 | 143, 138, 149 | 251, 278, 258 | 140, 140, 136 |
+
+So empty tasks are still a fifth slower than in 113c2480, which checked no state.
+
+These parts of issue 104 were not built: one loop in the worker for a whole stretch, which its profile did not justify, and one message for a desk's states. Fetching ahead for one lane lost, and is a patch. `breadth.py` ran against 1acf5991, and not against Ray. A `Queue` is a fifth slower. With 20 ms steps a few chains wait for most of the job, which is new and not traced.
+
+## Bugs
+
+| | Ids |
+|---|---|
+| Fixed | oracle-1 and core-95, which were wrong answers in plain use and after a crash. Also tape-3, strain-4, pools-1, ripple-12, calm-1, calm-2, hedge-5, relay-11 to 14, beat-1, and seed 3945's false blame |
+| Narrowed | pricer-3, pricer-6, hedge-11, hedge-12, dawn-8, dawn-13, pools-3, ripple-8, sequel-1, and clerk-1 to 7 |
+| Fixed, and then undone | hedge-4, 13, 14 and 15, old-2, and the early rebuild of carried results. Each caused something worse, and is a patch. |
+| New and open losses or wrong answers | **counts-1**, eddy-1, eddy-3, stray-2 and clerk-2 |
+| Open, and caused by this stage | stray-2, memo-4, eddy-6, and one case of eddy-1 |
+
+stray-2 is the price of unlisted copies: a small result of a task that is not deterministic no longer has a reader's copy to fall back on. ripple-12's row was removed though a generator's function is still read for each chunk, as the standard pool does.
+
+Seven testers found 30 bugs, and most were regressions of this stage or the last. Those of the beat, of stretches and of the worker's loop recorded about a million steps under faults, and saw no wrong value.
+
+## For the next stage
+
+1. **Take counts-1 first.** It is a silent wrong number with no fault, and has had no attempt. Then eddy-1 and morrow-2, whose pages have designs.
+2. **These have had no tester:** the fixes of memo-1 to 7, eddy-2 to 7, clerk-1 to 7, relay-11 to 14, ring-1, stray-2, core-95 and seed 3945, and the mend of the collapse (998677e2). No tester confirmed that a beat was on during a fault.
+3. **Risks known only from reading, with no row.** Since eddy-6's fix, an import that only reads a generator's state, or calls a script's function that reads a changed global, may keep an earlier task's value. core-95's page has two corners that got worse. A step that is counted, lost and then fails may count as both.
+4. **Checks that second readers found weaker.** `why_late` and `was_out_of_reach` were widened in 409bf342, and [a patch](patches/narrower-out-of-reach.patch) narrows the second in part. memo-4's test counts only the driver's steps. Two cases of brink-4 and brink-5 may now pass by chance, and brink-2's two cases run alone, since they met their deadlines under load. The simulator never leaves a timed step's outcome in the ring.
+5. **Seeds.** 8 of 6,500 new seeds of all kinds failed, and none showed a wrong value. With `--actors`, 1271 gives a final `OwnerLost` for an owner that is only cut off, 1289 loses an actor after a verdict, and 800000 reclaims late. `--accounts` 800394 leaves tasks behind, and `--mixed` 800057 reports a loss after 10.3 s. `--mixed` 482, 1388, 800075 and 800450, `--stretches` 700073 and 800371, `--generators` 800135 and `--twins` 800047 starve a task. Those numbers are for the core of 5fe7deef.
+6. **The "First" lists still have** known-47, platform-81 and bounds in bytes for results (97), an ordinary loser's publishing (98), plugs-15 and all tests of values on the older libraries (100), ray-81 (102), and known-43, secret-1 and old-17 (103). The seven over-billed jobs are still untraced. The "Then" lists are mostly untouched.
+
+`test_preloaded_package_that_was_reinstalled_is_not_run_in_its_old_form` failed once on a heavily loaded machine, and was not traced.
 
 ## Stored formats
 
-| Format | Version | Commit |
-|---|---|---|
-| Saved runs | 6 | b5de080f. A submission's archive gained a header in 45a185cf, and the final form and its sample are in 54a23c28. |
-| History | 4 | c465175a |
-
-The protocol is 27.
+Saved runs are still version 6 (b5de080f, with its sample in 54a23c28), and the history is version 4 (c465175a). Neither has been released. Version 6 gained one more key with no state in 67d8bb6f, and a run without it opens as before. The protocol is 27.
 
 ## CI
 
-The first full run was on 8c4be69f, and failed in four ways.
+The first full run was on cd064372, and 4 of its 15,646 cases failed.
 
 | Failure | Cause |
 |---|---|
-| The lint of `fuzz/` | Its samples lacked the messages' new fields. |
-| `both_of_two_equal_calls_are_answered` | tape-5's fix hid a silence from a task's readers, and was undone. |
-| A case of `test_one_process.py` | It now passes with no remedy. |
-| `heartbeats_do_not_keep_a_worker_for_each_task` | [A race in a new check of open files](bugs/flush-1-a-thread-closes-a-file-during-the-flush.md) |
-
-Several test files each have their own copy of the fixture for a control group, and should share one.
+| Plain seed 3945 | [The core blamed a task for the calm after a burst of crashes](bugs/seed-3945-calm-after-a-storm.md). |
+| `a_chain_that_starts_from_an_instance_keeps_its_count_in_a_class` | hedge-15's fix gave a wrong answer, and was undone. |
+| `a_first_result_loads_nothing_that_is_slow_to_import` | A new import of `hashlib` |
+| R68's expected failure passed. | A young collection happened to free its cycle. The test now ages that cycle, and a second reader found it as strict. |

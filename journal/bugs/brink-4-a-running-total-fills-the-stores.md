@@ -15,3 +15,5 @@ None has been built yet.
 ## Tests
 
 `brink_4_`.
+
+It depends on a race. On a heavily loaded machine one of its cases passed with no fix, so that case may pass without failing the run.

@@ -146,8 +146,17 @@ def test_a_name_that_writes_nothing_does_not_walk_the_folder(desk, night, pair):
     assert int(answer_of(desk.submit())) < 3000
 
 
-def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(night):
-    night.write("""
+@pytest.mark.parametrize(
+    "ending",
+    [
+        pytest.param("write_text('final')", id="replaces"),
+        pytest.param(
+            "open('a').write(' and more')", id="appends", marks=pytest.mark.xfail(reason="sequel-1")
+        ),
+    ],
+)
+def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(night, ending):
+    night.write(f"""
         report = pathlib.Path(os.environ["RUN"] + "-report")
         @tenure.remote
         def draft():
@@ -156,7 +165,7 @@ def test_a_name_of_two_launches_is_judged_by_how_the_later_one_left_its_file(nig
         def finish(length):
             if os.environ["HANGING"]:
                 trace.stop_at("gate")
-            report.write_text("final")
+            report.{ending}
             return os.urandom(8).hex()
         def write():
             lengths.append(tenure.get(draft.remote()))

@@ -149,7 +149,7 @@ def test_6_a_bump_does_not_read_all_keys_of_the_scripts_cache_again(run, part):
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 12), reason="Python itself limits this recursion.")
-@pytest.mark.parametrize("depth", [4500, 10_000])
+@pytest.mark.parametrize("depth", [4500, 6000, 10_000])
 @case("@functools.cache", "")
 def test_7_a_cached_function_recurses_as_deeply_as_in_a_plain_loop(run, part, depth):
     lib = f"""
